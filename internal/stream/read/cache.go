@@ -31,7 +31,11 @@ type unitKey struct {
 	offset int64
 }
 
-func blockKey(ref segment.Ref) unitKey { return unitKey{ref.Segment, ref.Offset} }
+// blockKey is the same for all copies of a segment. A block is staged before it is known which will be committed.
+func blockKey(ref segment.Ref) unitKey {
+	first, _, _ := segment.ParseName(ref.Segment)
+	return unitKey{first, ref.Offset}
+}
 
 // content is a decoded unit: a block, or a page group's batches by partition.
 type content struct {

@@ -1,5 +1,7 @@
 package read
 
+// How a band's entries come from the catalog: by a read, and then by a watch.
+
 import (
 	"cmp"
 	"context"
@@ -11,119 +13,103 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// feedRest is the least time between two changes of the feeds. A consumer that
-// starts brings its lanes over several fetches.
-const feedRest = 20 * time.Millisecond
+// firstWindow is how many entries a new follower begins with.
+const firstWindow = 32
 
-// A feed is one watch, which keeps the followers of neighbouring lanes current.
-//
-// A segment's lanes are committed together. With a watch for each lane, the catalog
-// sent as many messages as entries, and they arrived too far apart to share a GET.
-type feed struct {
-	followers []*follower // of consecutive lanes
-	stop      func()
-}
+// refresh brings bands up to the moment of the call, and returns a revision that they have all seen.
+func (r *Reader) refresh(ctx context.Context, bands []*bandFollower) (catalog.Revision, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
 
-// reviewFeeds asks keepFeeds to look again at which lanes need a watch.
-func (r *Reader) reviewFeeds() {
-	select {
-	case r.feedsDue <- struct{}{}:
-	default:
+	ranges := make([]catalog.Range, len(bands))
+	var blank []int
+	var newest []catalog.Range
+	for i, b := range bands {
+		head := b.newest()
+		ranges[i] = b.id.After(head)
+		if head == 0 {
+			blank = append(blank, i)
+			newest = append(newest, b.id.Newest())
+		}
 	}
-}
-
-// keepFeeds gives each run of lanes that need a watch a feed, until ctx ends.
-func (r *Reader) keepFeeds(ctx context.Context) {
-	feeds := map[*follower]*feed{} // by their first
-	rest := backoff.Backoff{Min: feedRest, Max: feedRest}
-	var recheck <-chan time.Time
-	for rest.Wait(ctx) == nil {
-		select {
-		case <-ctx.Done():
-			return
-		case <-r.feedsDue:
-		case <-recheck:
+	if len(blank) > 0 {
+		view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, newest...)
+		if err != nil {
+			return 0, err
 		}
-		runs, anySole := r.runsToWatch()
-		recheck = nil
-		if anySole {
-			recheck = time.After(soleGap / 2) // nothing tells when such a lane leaves this broker
-		}
-
-		next := make(map[*follower]*feed, len(runs))
-		for _, run := range runs {
-			if old := feeds[run[0]]; old != nil && slices.Equal(old.followers, run) {
-				next[run[0]] = old
-				delete(feeds, run[0])
-				continue
+		for j, i := range blank {
+			if _, head, err := lane.ParseBandKey(view.First(j).Key); err == nil && head > firstWindow {
+				ranges[i] = bands[i].id.After(head - firstWindow)
 			}
-			running, stop := context.WithCancel(ctx)
-			next[run[0]] = &feed{followers: run, stop: stop}
-			r.spawn(func(context.Context) { r.runFeed(running, run) })
 		}
-		for _, old := range feeds {
-			old.stop()
-		}
-		feeds = next
 	}
+	view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, ranges...)
+	if err != nil {
+		return 0, err
+	}
+	for i, b := range bands {
+		err = cmp.Or(err, b.extendWith(view.Ranges[i]))
+	}
+	return view.Revision, err
 }
 
-// runsToWatch also reports whether any lane has consumers and does without a watch.
-func (r *Reader) runsToWatch() (runs [][]*follower, anySole bool) {
-	var wanted []*follower
-	now := time.Now()
-	r.mu.RLock()
-	for _, f := range r.followers {
-		if f.needsWatch(now) {
-			wanted = append(wanted, f)
-		} else if f.watched.Load() {
-			anySole = true
-		}
+// extendWith decodes the items that b lacks. A watch also brings this broker's own commits.
+func (b *bandFollower) extendWith(items []catalog.Item) error {
+	head := b.newest()
+	entries, err := lane.DecodeBandEntries(slices.DeleteFunc(items, func(item catalog.Item) bool {
+		_, position, err := lane.ParseBandKey(item.Key)
+		return err == nil && position <= head
+	}))
+	if err == nil {
+		b.extend(entries)
 	}
-	r.mu.RUnlock()
-
-	slices.SortFunc(wanted, func(a, b *follower) int { return cmp.Compare(a.id, b.id) })
-	for i, f := range wanted {
-		if i == 0 || f.id != wanted[i-1].id+1 {
-			runs = append(runs, nil)
-		}
-		runs[len(runs)-1] = append(runs[len(runs)-1], f)
-	}
-	return runs, anySole
+	return err
 }
 
-// runFeed begins each watch with a read, so it needs nothing from the one before.
-func (r *Reader) runFeed(ctx context.Context, followers []*follower) {
-	keys := lane.Entries(followers[0].id, followers[len(followers)-1].id)
+// watch keeps b current until it is dropped. It has just been refreshed, up to a revision.
+func (b *bandFollower) watch(after catalog.Revision) {
+	b.mu.Lock()
+	if b.watched.Swap(true) {
+		b.mu.Unlock()
+		return
+	}
+	ctx, stop := context.WithCancel(b.r.ctx)
+	b.stopFeed = stop
+	b.fetched = time.Now()
+	b.mu.Unlock()
+	b.r.spawn(func(context.Context) { b.feed(ctx, after) })
+}
+
+// feed begins each further watch with a read, so it needs nothing from the one before.
+func (b *bandFollower) feed(ctx context.Context, after catalog.Revision) {
+	b.r.feeds.Add(1)
+	defer b.r.feeds.Add(-1)
+	keys := b.id.After(0)
 	keys.PutsOnly = true
 	keys.Nearby = true
 	retry := backoff.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
 	for {
-		// An entry that cannot be decoded stops only its own lane, whose next poll reports it.
-		if after, _ := r.refresh(ctx, followers); after != 0 {
-			_ = r.cfg.Catalog.Watch(ctx, keys, after, func(changes []catalog.Change) {
-				deliver(followers, changes)
+		if after != 0 {
+			_ = b.r.cfg.Catalog.Watch(ctx, keys, after, func(changes []catalog.Change) {
+				b.deliver(changes)
 				retry.Reset()
 			})
 		}
 		if retry.Wait(ctx) != nil {
 			return
 		}
+		after, _ = b.r.refresh(ctx, []*bandFollower{b})
 	}
 }
 
-// deliver gives each follower its new entries.
-func deliver(followers []*follower, changes []catalog.Change) {
-	items := make([][]catalog.Item, len(followers))
+func (b *bandFollower) deliver(changes []catalog.Change) {
+	items := make([]catalog.Item, 0, len(changes))
 	for _, c := range changes {
-		id, _, err := lane.ParseEntryKey(c.Key)
-		if i := int(id - followers[0].id); err == nil && !c.Deleted && i < len(followers) {
-			items[i] = append(items[i], c.Item)
+		if !c.Deleted {
+			items = append(items, c.Item)
 		}
 	}
-	for i, f := range followers {
-		if len(items[i]) > 0 {
-			_ = f.extendWith(items[i])
-		}
+	if len(items) > 0 {
+		_ = b.extendWith(items) // the next poll reports an entry that cannot be decoded
 	}
 }

@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	// settleTime lets the other lanes of a commit, or the other loads of a
-	// fetch, arrive before a woken fetch looks again.
+	// settleTime lets the other loads of a fetch end before it looks again.
 	settleTime = time.Millisecond
 	// loadPatience is how long a fetch with nothing to show waits for its loads,
 	// even past its MaxWait. Tools take an empty answer for the end of the data.
@@ -139,7 +138,6 @@ func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limit
 		}
 		select {
 		case <-f.wake:
-			time.Sleep(settleTime)
 		case <-loaded:
 			time.Sleep(settleTime)
 		case <-timer.C:
@@ -182,6 +180,7 @@ type fetch struct {
 type laneUse struct {
 	follower *follower
 	wants    int
+	slots    lane.SlotSet
 }
 
 type cursor struct {
@@ -228,59 +227,66 @@ func (r *Reader) newFetch(wants []PartitionFetch) *fetch {
 			last = f.use(id)
 		}
 		last.wants++
+		last.slots |= 1 << slot
 		f.cursors[i] = cursor{follower: last.follower, lane: last, slot: slot, from: w.Offset}
+	}
+	for _, use := range f.lanes {
+		use.follower.subscribe(f.wake, use.slots)
 	}
 	return f
 }
 
-// use subscribes f to a lane, unless it is already.
 func (f *fetch) use(id lane.ID) *laneUse {
 	use := f.lanes[id]
 	if use == nil {
 		use = &laneUse{follower: f.r.follower(id)}
-		use.follower.subscribe(f.wake)
 		f.lanes[id] = use
 	}
 	return use
 }
 
 func (f *fetch) close() {
+	now := time.Now()
 	for _, use := range f.lanes {
-		use.follower.unsubscribe(f.wake)
+		use.follower.unsubscribe(f.wake, now)
 	}
 	for _, c := range f.cursors {
 		if c.replaying {
-			c.follower.replays.leave(c.slot, time.Now())
+			c.follower.replays.leave(c.slot, now)
 		}
 	}
 }
 
-// confirm reads the lanes that are not followed yet, and those in which a
+// confirm reads the bands that are not watched yet, and those in which a
 // consumer is ahead of this broker. Only then is an offset past the end.
 func (f *fetch) confirm(ctx context.Context) {
-	var stale []*follower
-	isStale := map[*follower]bool{}
+	var stale []*bandFollower
+	isStale := map[*bandFollower]bool{}
 	for i, c := range f.cursors {
 		w := &f.wants[i]
 		if w.Err != nil {
 			continue
 		}
-		if (!c.follower.watched.Load() || w.Offset > c.follower.window.Load().end(c.slot)) && !isStale[c.follower] {
-			stale = append(stale, c.follower)
-			isStale[c.follower] = true
+		band := c.follower.band
+		if (!band.watched.Load() || w.Offset > c.follower.window.Load().end(c.slot)) && !isStale[band] {
+			stale = append(stale, band)
+			isStale[band] = true
 		}
 	}
 	if len(stale) == 0 {
 		return
 	}
-	_, err := f.r.refresh(ctx, stale)
+	revision, err := f.r.refresh(ctx, stale)
+	if err == nil {
+		for _, band := range stale {
+			band.watch(revision)
+		}
+		return
+	}
 	for i, c := range f.cursors {
-		if err != nil && isStale[c.follower] {
+		if f.wants[i].Err == nil && isStale[c.follower.band] {
 			f.wants[i].Err = fmt.Errorf("cannot read the catalog: %w", err)
 		}
-	}
-	for i := 0; err == nil && i < len(stale); i++ {
-		stale[i].watch()
 	}
 }
 
@@ -331,7 +337,7 @@ func (f *fetch) collectOne(i int) {
 	switch {
 	case w.Offset < w.LogStartOffset || w.Offset > w.HighWatermark:
 		w.Err = ErrOutOfRange
-	case w.Offset == w.HighWatermark && c.follower.lost.Load():
+	case w.Offset == w.HighWatermark && c.follower.band.lost.Load():
 		w.Err = errCutOff
 	case c.from >= w.HighWatermark:
 		c.follower.noteTailed(c.slot)

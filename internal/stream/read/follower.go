@@ -1,57 +1,26 @@
 package read
 
 import (
-	"cmp"
-	"context"
 	"slices"
 	"sort"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/wake"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-const (
-	// windowLife is how long a follower keeps an entry. By then a table has it.
-	windowLife = 20 * time.Second
-	// firstWindow is how many entries a new follower begins with.
-	firstWindow = 32
-	// followerLife is how long a lane is followed after its last fetch.
-	followerLife = 30 * time.Second
-	// pollAfter bounds the delay that a silent watch can cause.
-	pollAfter = 2 * time.Second
-	// lostAfter is how long polls may fail before consumers are told so.
-	lostAfter = 5 * time.Second
+// windowLife is how long a follower keeps an entry. By then a table has it.
+const windowLife = 20 * time.Second
 
-	// A broker that writes a lane all the time learns of other writers from its
-	// own conflicts, and a watch would only echo its commits. So it drops the
-	// watch after soleRun commits in a row, each within soleGap of the last.
-	soleRun = 50
-	soleGap = 500 * time.Millisecond
-
-	// A lane is shared while this broker and another have both written it within sharedLife.
-	sharedLife = 5 * time.Second
-	// maxUnapplied bounds the entries that are kept whole for a shared lane's writer.
-	maxUnapplied = 32
-)
-
-// A follower keeps the newest entries of one lane. They come from this broker's
-// own commits, from a watch, and from reads, in any order and with repeats.
+// A follower keeps the newest entries of one lane.
 type follower struct {
-	r  *Reader
-	id lane.ID
+	band *bandFollower
+	id   lane.ID
 
-	// window is consecutive entries, up to the newest known. Elements are only
-	// ever added, so a copy of the slice stays valid without the lock.
+	// window is what fetches see of entries.
 	window atomic.Pointer[window]
-	// watched is set once the window has been current and is kept so.
-	watched atomic.Bool
-	// lost is set while the lane cannot be read, and may be moving on unseen.
-	lost atomic.Bool
-
 	// ready is the newest entry before the first whose block is being preloaded,
 	// or nil if none is. A consumer that has read it has nothing to get yet.
 	ready atomic.Pointer[recent]
@@ -61,17 +30,16 @@ type follower struct {
 
 	replays replays
 
-	mu             sync.Mutex
-	waiters        map[chan struct{}]struct{}
-	fetched        time.Time
-	heard          time.Time
-	ownAt, otherAt time.Time     // when an entry of this broker's, and of another's, last came
-	ownRun         int           // the newest entries that this broker wrote in quick succession
-	coming         int           // entries whose blocks are being preloaded
-	announced      lane.Position // the waiters have been woken for the entries up to here
-	unapplied      []*lane.Entry // see Reader.EntriesAfter
+	// Guarded by band.mu.
+	entries   window
+	changed   bool // since it was last published
+	waiters   map[chan struct{}]lane.SlotSet
+	coming    int           // entries whose blocks are being preloaded
+	announced lane.Position // the waiters have been woken for the entries up to here
 }
 
+// A window is an entry of a lane, and all later ones that gave it offsets, up to the newest known.
+// Elements are only ever added, so a copy of the slice stays valid without the lock.
 type window []*recent
 
 // A recent is an entry in a window.
@@ -79,14 +47,7 @@ type recent struct {
 	*lane.Entry
 	arrived time.Time
 	block   *atomic.Pointer[content] // holds the block if this broker wrote or preloaded it, until it is evicted
-	coming  bool                     // its block is being preloaded; guarded by follower.mu
-}
-
-func (w window) head() lane.Position {
-	if len(w) == 0 {
-		return 0
-	}
-	return w[len(w)-1].Position
+	coming  bool                     // its block is being preloaded; guarded by bandFollower.mu
 }
 
 func (w window) end(slot lane.Slot) record.Offset {
@@ -112,92 +73,32 @@ func (w window) from(slot lane.Slot, offset record.Offset) window {
 	return w[sort.Search(len(w), func(i int) bool { return w[i].Runs[slot].End > offset }):]
 }
 
-func (r *Reader) follower(id lane.ID) *follower {
-	r.mu.RLock()
-	f := r.followers[id]
-	r.mu.RUnlock()
-	if f != nil {
-		return f
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.followers[id] == nil {
-		f = &follower{r: r, id: id, waiters: map[chan struct{}]struct{}{}, heard: time.Now()}
-		f.window.Store(new(window))
-		r.followers[id] = f
-	}
-	return r.followers[id]
+// An arrival is how an entry came.
+type arrival struct {
+	at     time.Time
+	afresh bool // the entry before it is not known
+	live   bool // it has just been committed
 }
 
-// extend adds the entries that are new. After a gap it starts again from them,
-// and what was missed is found through a plan.
-func (f *follower) extend(entries []*lane.Entry) {
-	// This is outside the lock, since spawn takes Reader.mu, and tidying takes that first.
-	for _, name := range f.add(entries) {
-		f.r.spawn(func(ctx context.Context) { f.r.preloads.fetch(ctx, name) })
+// add appends an entry, and reports whether its segment must now be preloaded.
+func (f *follower) add(e *lane.Entry, how arrival) (preload bool) {
+	r := f.band.r
+	next := &recent{Entry: e.ForReading(), arrived: how.at, block: r.tail.peek(blockKey(e.Block))}
+	own := next.block.Load() != nil
+	if how.live && e.BlockBytes > 0 {
+		r.pace.wrote(e.BlockBytes, own, f.replays.count(how.at), how.at)
 	}
-}
-
-// add returns the segments that must now be preloaded.
-func (f *follower) add(entries []*lane.Entry) (segments []string) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	now := time.Now()
-	f.heard = now
-	f.lost.Store(false)
-	w := *f.window.Load()
-	head := w.head()
-	wasShared := f.shared(now)
-	for _, e := range entries {
-		if e.Position <= w.head() {
-			continue
-		}
-		if e.Position > w.head()+1 {
-			w = nil
-		}
-		next := &recent{Entry: e.ForReading(), arrived: now, block: f.r.tail.peek(blockKey(e.Block))}
-		own := next.block.Load() != nil
-		f.ownRun++
-		if !own || len(w) == 0 || now.Sub(w[len(w)-1].arrived) > soleGap {
-			f.ownRun = 0
-		}
-		if head > 0 { // the first entries that are read may be of any age
-			f.noteWriter(e, own, now)
-			f.r.pace.wrote(e.BlockBytes, own, f.replays.count(now), now)
-		}
-		if !own && len(w) > 0 && f.awaited(e) {
-			if f.r.preloads.add(f, next) {
-				segments = append(segments, e.Block.Segment)
-			}
-			if next.coming {
-				f.coming++
-			}
-		}
-		w = append(w, next)
+	if how.afresh {
+		f.entries = nil
+	} else if !own && f.awaited(e) {
+		preload = r.preloads.add(f, next)
 	}
-	if w.head() != head {
-		f.publish(w)
+	if next.coming {
+		f.coming++
 	}
-	if f.shared(now) && !wasShared || f.ownRun == soleRun {
-		f.r.reviewFeeds()
-	}
-	return segments
-}
-
-func (f *follower) noteWriter(e *lane.Entry, own bool, now time.Time) {
-	if own {
-		f.ownAt = now
-		f.unapplied = nil // its writer has sequenced e after them
-		return
-	}
-	f.otherAt = now
-	if f.shared(now) && len(f.unapplied) < maxUnapplied {
-		f.unapplied = append(f.unapplied, e)
-	}
-}
-
-func (f *follower) shared(now time.Time) bool {
-	return now.Sub(f.ownAt) < sharedLife && now.Sub(f.otherAt) < sharedLife
+	f.entries = append(f.entries, next)
+	f.changed = true
+	return preload
 }
 
 // awaited reports whether e has events for a consumer at the tail.
@@ -213,17 +114,19 @@ func (f *follower) noteTailed(slot lane.Slot) {
 	}
 }
 
-// arrive ends the preloading of e's block, whether or not that worked.
 func (f *follower) arrive(e *recent) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	e.coming = false
 	f.coming--
-	f.publish(*f.window.Load())
+	f.changed = true
 }
 
-// publish shows w to fetches, and wakes them if more of it can be served.
-func (f *follower) publish(w window) {
+// publish shows the entries to fetches, and returns the slots of which more can be served.
+func (f *follower) publish() (news lane.SlotSet) {
+	if !f.changed {
+		return 0
+	}
+	f.changed = false
+	w := f.entries
 	ready := len(w) - 1
 	for i, left := ready, f.coming; i > 0 && left > 0; i-- {
 		if w[i].coming {
@@ -238,156 +141,51 @@ func (f *follower) publish(w window) {
 	}
 	f.window.Store(&w)
 
-	if w[ready].Position <= f.announced {
+	for i := ready; i >= 0 && w[i].Position > f.announced; i-- {
+		news |= w[i].Filled()
+	}
+	if w[0].Position > f.announced {
+		news = ^lane.SlotSet(0) // entries may have been missed
+	}
+	f.announced = max(f.announced, w[ready].Position)
+	return news
+}
+
+// wake wakes the fetches that wait for any of slots.
+func (f *follower) wake(slots lane.SlotSet) {
+	if slots == 0 {
 		return
 	}
-	f.announced = w[ready].Position
-	for wake := range f.waiters {
-		select {
-		case wake <- struct{}{}:
-		default:
+	for waiter, wanted := range f.waiters {
+		if wanted&slots != 0 {
+			wake.Notify(waiter)
 		}
 	}
 }
 
-// EntriesAfter returns consecutive entries after a position that other brokers have
-// committed, if it knows of any. A lane's writer that applies them need not lose a
-// commit to learn of them.
-func (r *Reader) EntriesAfter(id lane.ID, position lane.Position) (entries []*lane.Entry) {
-	f := r.follower(id)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, e := range f.unapplied {
-		if e.Position == position+1 {
-			entries = append(entries, e)
-			position++
-		}
+func (f *follower) subscribe(waiter chan struct{}, slots lane.SlotSet) {
+	f.band.mu.Lock()
+	defer f.band.mu.Unlock()
+	if f.waiters == nil {
+		f.waiters = map[chan struct{}]lane.SlotSet{}
 	}
-	f.unapplied = nil
-	return entries
+	f.waiters[waiter] = slots
 }
 
-// extendWith decodes the items that f lacks. Most of what a watch brings are
-// this broker's own commits.
-func (f *follower) extendWith(items []catalog.Item) error {
-	head := f.window.Load().head()
-	entries, err := lane.DecodeEntries(slices.DeleteFunc(items, func(item catalog.Item) bool {
-		_, position, err := lane.ParseEntryKey(item.Key)
-		return err == nil && position <= head
-	}))
-	if err == nil {
-		f.extend(entries)
-	}
-	return err
+func (f *follower) unsubscribe(waiter chan struct{}, now time.Time) {
+	f.band.mu.Lock()
+	defer f.band.mu.Unlock()
+	delete(f.waiters, waiter)
+	f.band.fetched = now
 }
 
-func (f *follower) subscribe(wake chan struct{}) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.waiters[wake] = struct{}{}
-}
-
-func (f *follower) unsubscribe(wake chan struct{}) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	delete(f.waiters, wake)
-	f.fetched = time.Now()
-}
-
-// refresh brings followers up to the moment of the call, and returns a revision
-// that they have all seen.
-func (r *Reader) refresh(ctx context.Context, followers []*follower) (catalog.Revision, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
-
-	ranges := make([]catalog.Range, len(followers))
-	var blank []int
-	var newest []catalog.Range
-	for i, f := range followers {
-		head := f.window.Load().head()
-		if ranges[i] = f.id.After(head); head == 0 {
-			blank, newest = append(blank, i), append(newest, f.id.Newest())
-		}
+// tidy drops the old entries but the last, which tells where the partitions end.
+func (f *follower) tidy(now time.Time) {
+	w := f.entries
+	old := sort.Search(len(w), func(i int) bool { return now.Sub(w[i].arrived) < windowLife })
+	if old > 1 {
+		f.entries = slices.Clone(w[old-1:])
+		f.changed = true
 	}
-	if len(blank) > 0 {
-		view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, newest...)
-		if err != nil {
-			return 0, err
-		}
-		for j, i := range blank {
-			if _, head, err := lane.ParseEntryKey(view.First(j).Key); err == nil && head > firstWindow {
-				ranges[i] = followers[i].id.After(head - firstWindow)
-			}
-		}
-	}
-	view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, ranges...)
-	if err != nil {
-		return 0, err
-	}
-	for i, f := range followers {
-		err = cmp.Or(err, f.extendWith(view.Ranges[i]))
-	}
-	return view.Revision, err
-}
-
-// watch keeps f, which has just been refreshed, current until it is dropped.
-func (f *follower) watch() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !f.watched.Swap(true) {
-		f.fetched = time.Now()
-		f.r.reviewFeeds()
-	}
-}
-
-func (f *follower) needsWatch(now time.Time) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	w := *f.window.Load()
-	sole := f.ownRun >= soleRun && now.Sub(w[len(w)-1].arrived) < soleGap
-	return !sole && (f.watched.Load() || f.shared(now))
-}
-
-// tidyFollowers trims the windows, drops the lanes that nobody uses, and polls
-// the quiet ones.
-func (r *Reader) tidyFollowers(ctx context.Context, now time.Time) {
-	var quiet []*follower
-	r.mu.Lock()
-	for id, f := range r.followers {
-		f.mu.Lock()
-		w := *f.window.Load()
-		if old := sort.Search(len(w), func(i int) bool { return now.Sub(w[i].arrived) < windowLife }); old > 1 {
-			w = slices.Clone(w[old-1:])
-			f.publish(w)
-		}
-		f.tailed.Store(f.tailed.Load() << 32)
-		used := f.heard
-		if f.watched.Load() {
-			used = f.fetched
-		}
-		unused := len(f.waiters) == 0 && now.Sub(used) > followerLife
-		switch {
-		case unused:
-			delete(r.followers, id)
-		case f.watched.Load() && now.Sub(f.heard) >= pollAfter:
-			quiet = append(quiet, f)
-		}
-		f.mu.Unlock()
-	}
-	r.mu.Unlock()
-	r.reviewFeeds()
-
-	if len(quiet) > 0 {
-		_, err := r.refresh(ctx, quiet)
-		if r.pollPatience.Exhausted(err) && ctx.Err() == nil {
-			r.complain("cannot read the newest entries", err)
-		}
-		if err != nil && ctx.Err() == nil {
-			for _, f := range quiet {
-				f.mu.Lock()
-				f.lost.Store(time.Since(f.heard) > lostAfter)
-				f.mu.Unlock()
-			}
-		}
-	}
+	f.tailed.Store(f.tailed.Load() << 32)
 }

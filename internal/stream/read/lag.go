@@ -21,13 +21,11 @@ func (r *Reader) Lag(w *PartitionFetch, now time.Time) (_ Lag, known bool) {
 		return Lag{}, false
 	}
 	id, slot := w.Topic.Place(w.Partition)
-	r.mu.RLock()
-	f := r.followers[id]
-	r.mu.RUnlock()
-	if f == nil {
+	band := r.followed(id.Band())
+	if band == nil {
 		return Lag{}, false
 	}
-	entries := *f.window.Load()
+	entries := *band.lane(id).window.Load()
 	return entries.lag(slot, max(w.Offset, 0), now), len(entries) > 0
 }
 

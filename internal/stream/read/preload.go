@@ -10,8 +10,9 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// preloadJoinTime is how long a segment's first entry waits for the others of its transaction.
-const preloadJoinTime = time.Millisecond
+// A segment's bands may have several sequencers, which commit a few milliseconds apart. So its first entry
+// waits preloadJoinTime for each other band that is watched, up to maxPreloadJoinTime, and they share a GET.
+const preloadJoinTime, maxPreloadJoinTime = 2 * time.Millisecond, 6 * time.Millisecond
 
 // A preloader fetches other brokers' blocks as soon as their entries are seen, for
 // the consumers that wait at the tail. With a writer in each of three zones, that
@@ -55,7 +56,7 @@ func (p *preloader) add(f *follower, e *recent) (first bool) {
 }
 
 func (p *preloader) fetch(ctx context.Context, name string) {
-	time.Sleep(preloadJoinTime)
+	time.Sleep(min(time.Duration(p.r.feeds.Load()-1)*preloadJoinTime, maxPreloadJoinTime))
 	p.mu.Lock()
 	preloads := p.waiting[name]
 	delete(p.waiting, name)
@@ -79,8 +80,12 @@ func (p *preloader) fetch(ctx context.Context, name string) {
 		p.r.tail.fill(l.unit, data)
 	}
 	// Only now, so that a fetch over many lanes wakes once.
+	var told []*bandFollower
 	for _, l := range preloads {
-		l.follower.arrive(l.entry)
+		if band := l.follower.band; !slices.Contains(told, band) {
+			band.arrive(preloads)
+			told = append(told, band)
+		}
 	}
 	p.r.loaded.raise()
 }

@@ -85,8 +85,8 @@ type Reader struct {
 
 	// loaded is raised whenever a load or a plan has ended.
 	loaded signal
-	// feedsDue wakes keepFeeds.
-	feedsDue chan struct{}
+	// feeds counts the bands that are watched.
+	feeds atomic.Int32
 	// clock orders failures and plans.
 	clock atomic.Uint64
 
@@ -94,9 +94,9 @@ type Reader struct {
 	cancel func()
 	tasks  sync.WaitGroup
 
-	mu        sync.RWMutex
-	followers map[lane.ID]*follower
-	stopped   bool
+	mu      sync.RWMutex
+	bands   map[lane.Band]*bandFollower
+	stopped bool
 
 	servedBytes, unreadable, markers prometheus.Counter
 	complained                       atomic.Int64
@@ -107,10 +107,9 @@ type Reader struct {
 func New(cfg Config) *Reader {
 	metrics := promauto.With(cfg.Registerer)
 	r := &Reader{
-		cfg:       cfg,
-		log:       lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
-		followers: map[lane.ID]*follower{},
-		feedsDue:  make(chan struct{}, 1),
+		cfg:   cfg,
+		log:   lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
+		bands: map[lane.Band]*bandFollower{},
 		servedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tarn_read_served_bytes_total", Help: "Bytes of batches given to consumers.",
 		}),
@@ -134,10 +133,9 @@ func New(cfg Config) *Reader {
 	return r
 }
 
-// Run watches lanes and drops what is no longer used until ctx ends, and then
+// Run drops what is no longer used until ctx ends, and then
 // stops all background work.
 func (r *Reader) Run(ctx context.Context) {
-	r.spawn(r.keepFeeds)
 	ticker := time.NewTicker(tidyPeriod)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -176,9 +174,8 @@ func (r *Reader) Staged(ref segment.Ref, block *segment.Block) {
 	r.tail.insert(blockKey(ref), &content{block: block}, cap(block.Data))
 }
 
-// Committed takes consecutive entries of one lane, and wakes the fetches that
-// wait for them.
-func (r *Reader) Committed(entries []*lane.Entry) { r.follower(entries[0].Lane).extend(entries) }
+// Committed takes an entry that this broker knows to be in the catalog, and wakes the fetches that wait for it.
+func (r *Reader) Committed(e *lane.BandEntry) { r.band(e.Band).committed(e) }
 
 // A signal wakes all who wait for it.
 type signal struct {

@@ -30,12 +30,18 @@ func writeSteadily(ctx context.Context, t *testing.T, r *Reader) {
 	}
 	offer := lane.Offer{BlockBytes: len(block.Data), Batches: []lane.Batch{{Producer: record.NoProducer, Count: records}}}
 	r.Staged(offer.Block, block)
+	previous := lane.Band(0).Opener(nil, 0, 0)
 	for state := lane.NewState(0); ctx.Err() == nil; time.Sleep(every) {
-		entries, _ := state.Sequence([]lane.Offer{offer}, nil, 0)
-		if err := state.Apply(entries[0]); err != nil {
+		if err := state.Apply(previous.Lane(0)); err != nil {
 			t.Error(err)
 		}
-		r.Committed(entries)
+		entries, _ := state.Sequence([]lane.Offer{offer}, nil, 0)
+		claim, err := previous.Claim(0, offer.Block.Segment, 0, entries)
+		if err != nil {
+			t.Error(err)
+		}
+		r.Committed(claim)
+		previous = claim
 	}
 }
 

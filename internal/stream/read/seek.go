@@ -44,23 +44,24 @@ func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 
-	followers := map[lane.ID]*follower{}
-	var lanes []*follower
+	followers := map[lane.Band]*bandFollower{}
+	var bands []*bandFollower
 	for i := range seeks {
 		s := &seeks[i]
 		if s.Err == nil && !s.Topic.Has(s.Partition) {
 			s.Err = topic.ErrNotFound
 		}
 		if s.Err == nil && s.Timestamp != Earliest {
-			if id, _ := s.Topic.Place(s.Partition); followers[id] == nil {
-				followers[id] = r.follower(id)
-				lanes = append(lanes, followers[id])
+			band := placeOf(s.Topic, s.Partition).lane.Band()
+			if followers[band] == nil {
+				followers[band] = r.band(band)
+				bands = append(bands, followers[band])
 			}
 		}
 	}
 	var refreshErr error
-	if len(lanes) > 0 {
-		_, refreshErr = r.refresh(ctx, lanes)
+	if len(bands) > 0 {
+		_, refreshErr = r.refresh(ctx, bands)
 	}
 
 	var searches errgroup.Group
@@ -77,7 +78,7 @@ func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
 		at := placeOf(s.Topic, s.Partition)
 		var end record.Offset
 		if target != Earliest {
-			end = followers[at.lane].window.Load().end(at.slot)
+			end = followers[at.lane.Band()].lane(at.lane).window.Load().end(at.slot)
 		}
 		if target == Latest {
 			s.Offset = end
