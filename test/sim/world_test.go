@@ -90,8 +90,8 @@ func (w *world) runBroker(ctx context.Context, n *node, p *process) error {
 	return broker.New(broker.Config{
 		Self:       route.Broker{ID: n.id, Host: n.name, Port: 9092, HTTPPort: int32(must(strconv.Atoi(httpPort)))},
 		RawCatalog: catalogDoor{p.catalog, p}, Store: p.store,
-		Engines:   objstore.S3Config{Bucket: bucket, Endpoints: []string{"http://store"}},
-		DialRelay: w.relayDialer(p), DialHelper: w.helperDialer(p),
+		Engines:  objstore.S3Config{Bucket: bucket, Endpoints: []string{"http://store"}},
+		DialPeer: w.relayDialer(p), DialHelper: w.helperDialer(p),
 		Kafka: p.ports[kafkaPort], HTTP: p.ports[httpPort],
 		MemoryBytes: 512 << 20, GroupRetention: time.Hour, Codec: segment.MinLZ,
 		FlushAfter: w.FlushAfter, CheckpointEntries: w.CheckpointEntries, MaxBacklog: w.MaxBacklog, DelegateBytes: w.DelegateBytes,

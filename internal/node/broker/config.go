@@ -35,7 +35,7 @@ type Config struct {
 	Lender iceberg.Lender
 
 	// These reach other brokers. See the Dial of route.Config.
-	DialRelay   func(ctx context.Context, address string) (net.Conn, error)
+	DialPeer    func(ctx context.Context, address string) (net.Conn, error)
 	DialPing    func(ctx context.Context, address string) (net.Conn, error) // without it, no broker is pinged
 	DialLookout func(ctx context.Context, network, address string) (net.Conn, error)
 	// DialHelper reaches another broker's HTTP port, as a node. Without it, this one folds its union reads alone.

@@ -36,6 +36,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/group"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/intake"
+	"github.com/tarnhq/tarn/internal/stream/peer"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
@@ -68,6 +69,7 @@ type parts struct {
 	intake    *intake.Limiter
 	writer    *ingest.Writer
 	sequencer *sequence.Sequencer
+	peers     *peer.Network
 	damaged   *repair.Suspects[lane.ID]
 	router    *route.Router
 	groups    *group.Coordinator
@@ -178,10 +180,11 @@ func (p *parts) addWritePath() {
 		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog, ProducerBytes: cfg.share(2),
 		Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
+	p.peers = p.newPeers()
 	p.intake = intake.New(cfg.Logger, cfg.Registerer)
 	p.writer = ingest.New(ingest.Config{
 		Broker: cfg.Self.ID, Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics,
-		Sequencers: p.sequencers(), Hint: hint, Tail: p.reader, Stream: p.reader, Intake: p.intake,
+		Sequencers: p.peers, Hint: hint, Tail: p.reader, Stream: p.reader, Intake: p.intake, AwaitTranscript: p.recorder.AwaitSeen,
 		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
 		Writers: func() int { return p.router.Current().Writers() },
 		Now:     cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
@@ -193,6 +196,7 @@ func (p *parts) addKafka() {
 	server := kafka.Config{
 		ClusterID: p.member.KafkaID(), Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
 		Router: p.router, WritePath: p.writer, Turns: p.writer, Intake: p.intake, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
+		ServePeer:            p.peers.Serve,
 		AwaitTranscript:      p.recorder.AwaitSeen,
 		TranscriptOwes:       p.recorder.Owes,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,

@@ -46,6 +46,12 @@ func (w *Writer) loadSecret(ctx context.Context, u *upload) error {
 	if err != nil {
 		return fmt.Errorf("%w: cannot read the secret of fingerprints: %v", ErrRefused, err)
 	}
+	// A restore that adopts claims needs the secret of their fingerprints.
+	if w.cfg.AwaitTranscript != nil {
+		if err := w.cfg.AwaitTranscript(ctx); err != nil {
+			return fmt.Errorf("%w: the transcript lacks the secret of fingerprints: %v", ErrRefused, err)
+		}
+	}
 	w.secretChecked.Store(new(time.Now()))
 	w.secret.Store(secret)
 	return nil

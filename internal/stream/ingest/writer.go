@@ -55,6 +55,8 @@ type Config struct {
 	Sequencers sequence.Dialer
 	// Hint says which broker should sequence a band. Without it, this one is asked first.
 	Hint func(lane.Band) int32
+	// AwaitTranscript, if set, returns once a restore would bring back all that this broker has read.
+	AwaitTranscript func(context.Context) error
 	// Intake, if set, is told how long commits take.
 	Intake *intake.Limiter
 	// Writers says how many brokers write now. Without it, this one is alone.
