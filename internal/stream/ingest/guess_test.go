@@ -8,7 +8,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 // from makes b the batch of a user who may write its topic, and not read it.

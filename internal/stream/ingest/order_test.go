@@ -12,7 +12,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 // A lateRouting learns of a move only when it is read.

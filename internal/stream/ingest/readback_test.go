@@ -9,7 +9,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 // flippingStore changes a bit of what it is given, once, before it stores it.

@@ -17,7 +17,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 const (
