@@ -30,13 +30,16 @@ func (r *rig) inheritVote(fingerprint record.Fingerprint) *topic.Topic {
 	b.stop()
 
 	id, slot := votes.Place(0)
-	_, entries, err := lane.Log{Catalog: r.catalog}.Read(ctx, id)
-	written := must(entries, err)[0]
-	inherited, _ := lane.NewState(id).Sequence([]lane.Offer{{
+	entries := must(lane.Log{Catalog: r.catalog}.ReadBand(ctx, id.Band())).Entries
+	opener, claim := entries[0], entries[1]
+	written, state := claim.Lane(id), lane.NewState(id)
+	must(0, state.Apply(opener.Lane(id)))
+	inherited, _ := state.Sequence([]lane.Offer{{
 		Block: written.Block, BlockBytes: written.BlockBytes,
 		Batches: []lane.Batch{{Producer: 1, Count: 1, Slot: slot, MaxTimestamp: 1, Fingerprint: fingerprint}},
 	}}, nil, written.TimeMs)
-	must(r.catalog.Commit(ctx, catalog.Txn{Then: id.Append(0, [][]byte{inherited[0].Encode()}).Then}))
+	claim = must(opener.Claim(claim.Era, claim.Segment, claim.TimeMs, inherited))
+	must(r.catalog.Commit(ctx, catalog.Txn{Then: id.Band().Append(opener.Position, [][]byte{claim.Encode()}).Then}))
 	return votes
 }
 

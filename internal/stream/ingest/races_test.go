@@ -33,11 +33,22 @@ func twoBrokers(t *testing.T, test func(t *testing.T, r *rig, a, b *broker, orde
 	})
 }
 
-// onFirstAppend replaces the first commit that adds an entry.
+func hasClaim(txn catalog.Txn) bool {
+	for _, part := range txn.Parts {
+		for _, op := range part.Then {
+			if e, err := lane.DecodeBandEntry(op.Value); err == nil && e.Kind == lane.KindClaim {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// onFirstAppend replaces the first commit that adds events.
 func (b *broker) onFirstAppend(instead func(send) (catalog.Result, error)) {
 	var used atomic.Bool
 	b.catalog.SetHook(func(_ context.Context, txn catalog.Txn, do send) (catalog.Result, error) {
-		if txn.Writes(catalog.Prefix(lane.EntryPrefix)) && !used.Swap(true) {
+		if hasClaim(txn) && !used.Swap(true) {
 			return instead(do)
 		}
 		return do()
@@ -122,7 +133,7 @@ func TestABrokerStalledAcrossASweepCannotCommit(t *testing.T) {
 			must(b.cluster.Advance(t.Context(), fence, fence.Generation+1))
 			return do()
 		})
-		expect(t, a.produce(event(orders, 0, 1, 0)), -1, ingest.ErrRefused)
+		expect(t, a.produce(event(orders, 0, 1, 0)), -1, ingest.ErrUnknown) // it had a claim
 		a.expectLog(t, orders)
 		expect(t, a.produce(event(orders, 0, 1, 0)), 0, nil)
 	})
@@ -160,7 +171,7 @@ func TestASlowUploadKeepsItsPlaceAndAFailedOneIsNeverNamed(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 		}
 		expect(t, waits[0]()[0], 0, nil)
-		expect(t, waits[1]()[0], -1, ingest.ErrRefused)
+		expect(t, waits[1]()[0], -1, ingest.ErrUnknown) // it had a claim
 		expect(t, waits[2]()[0], 1, nil)
 		a.expectLog(t, orders, "-1/0", "-1/2")
 	})
@@ -179,7 +190,7 @@ func TestOnlyATopicWhoseTableIsFarBehindIsRefused(t *testing.T) {
 		}
 		expect(t, a.produce(event(behind, 0, 1, next)), -1, ingest.ErrRefused)
 		expect(t, a.produce(event(neighbour, 0, 1, 0)), 0, nil)
-		if held := must(r.catalog.Read(t.Context(), catalog.Latest, catalog.Prefix(lane.EntryPrefix))).Ranges[0]; len(held) > 10 {
+		if held := must(r.catalog.Read(t.Context(), catalog.Latest, catalog.Prefix(lane.BandPrefix))).Ranges[0]; len(held) > 10 {
 			t.Errorf("the catalog holds %d entries", len(held))
 		}
 		if got := r.start(2, nil).consume(t, behind, []int{int(next)}, roomy)[0]; got[next-1] != value(1, next-1) {

@@ -33,12 +33,14 @@ func TestBatchThatChangesInMemoryIsRefusedAndCanBeSentAgain(t *testing.T) {
 				b := newRig(t).start(1, func(c *settings) { c.Store = flippingStore{c.Store, armed} })
 				orders := b.create("orders", 1)
 				batch := event(orders, 0, 7, 0)
+				want := ingest.ErrRefused
 				if when == "before the upload" {
+					want = ingest.ErrUnknown // it has a claim by then
 					*armed = true
 				} else {
 					batch.Records[len(batch.Records)-2] ^= 1
 				}
-				if err := b.produce(batch).Err; !errors.Is(err, ingest.ErrRefused) {
+				if err := b.produce(batch).Err; !errors.Is(err, want) {
 					t.Fatalf("got %v", err)
 				}
 				if again := b.produce(event(orders, 0, 7, 0)); again.Err != nil || again.Offset != 0 {
