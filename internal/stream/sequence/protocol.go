@@ -73,7 +73,7 @@ import (
 )
 
 // Nobody is no broker's id.
-const Nobody int32 = -1
+const Nobody = lane.Nobody
 
 // A Dialer connects a writer to the sequencer of a broker, which may be its own.
 type Dialer interface {

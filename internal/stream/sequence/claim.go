@@ -1,0 +1,255 @@
+package sequence
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// An offer waits for a lane to load, a producer to be recalled or a topic to be recorded. After
+// minObstacleWait and its writer's patience, it goes on without the batches concerned, which are refused.
+// It waits for maxObstacleWait if that holds up no others.
+const (
+	minObstacleWait = 700 * time.Millisecond
+	maxObstacleWait = 5 * time.Second
+)
+
+// claimWaiting claims every offer that can be. One that cannot holds up only its own writer's.
+func (t *tenure) claimWaiting() {
+	for _, m := range t.members {
+		for len(m.waiting) > 0 && t.tryClaim(m.waiting[0]) {
+			m.waiting = slices.Delete(m.waiting, 0, 1)
+		}
+		if !t.lasts() {
+			return
+		}
+		for _, o := range m.waiting {
+			if o.late {
+				continue
+			}
+			o.late = true
+			m.session.reply(&Deferred{Band: t.b.id, Segment: o.Segment})
+			// Its reads run beside its PUT, and beside those of the offers before it.
+			t.prepare(o)
+		}
+	}
+}
+
+// mayClaim reports whether the newest term is known to be this sequencer's, and is to go on.
+func (t *tenure) mayClaim() bool {
+	cutting := len(t.open) > 0 && t.open[len(t.open)-1].offer == nil
+	return !cutting && t.resigning.IsZero()
+}
+
+// awaitEra has this broker do whatever keeps it from claiming in its era.
+func (t *tenure) awaitEra() {
+	if t.awaitingEra {
+		return
+	}
+	t.awaitingEra = true
+	t.spawn(func(ctx context.Context) func() {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		if _, err := t.s.cfg.Cluster.Era(ctx); err != nil {
+			_ = backoff.Sleep(ctx, maxRetry)
+		}
+		return func() { t.awaitingEra = false }
+	})
+}
+
+func (t *tenure) tryClaim(o *offer) bool {
+	onProbation, unapproving := o.member.record.standing()
+	if !t.mayClaim() || onProbation && !o.report.Stored {
+		return false
+	}
+	if _, open := t.s.cfg.Cluster.CurrentEra(); !open {
+		t.awaitEra()
+		return false
+	}
+	// A wrong time of day could never be taken back.
+	now := t.s.cfg.Now()
+	if now.IsZero() || !t.prepare(o) && !t.hasWaitedEnough(o) {
+		return false
+	}
+	if err := t.claim(o, now.UnixMilli(), unapproving); err != nil {
+		t.s.warn("cannot sequence a segment; loading the band again", "band", t.b.id, "error", err)
+		o.member.session.reply(&Result{Band: t.b.id, Segment: o.Segment, Err: ErrUnavailable})
+		t.startOver()
+		return false
+	}
+	return true
+}
+
+// prepare starts whatever reads an offer needs, and reports whether there is nothing to wait for.
+func (t *tenure) prepare(o *offer) bool {
+	ready := true
+	for i := range o.Blocks {
+		l := t.lane(o.Blocks[i].Lane)
+		recorded := t.prepareTopics(l, o.blocks[i].slots)
+		inMemory := t.s.cfg.Topics.Current().Dead(l.id) && !l.loaded || t.prepareProducers(l, &o.Blocks[i], &o.blocks[i])
+		o.blocks[i].ready = recorded && inMemory
+		ready = ready && o.blocks[i].ready
+	}
+	return ready
+}
+
+func (t *tenure) hasWaitedEnough(o *offer) bool {
+	waited := time.Since(o.arrived)
+	if waited >= maxObstacleWait {
+		return true
+	}
+	// An obstacle that has outlasted one offer's patience does not hold up the next again.
+	patience := minObstacleWait + o.member.record.patience()
+	for i := range o.Blocks {
+		if !o.blocks[i].ready && max(waited, t.lane(o.Blocks[i].Lane).hinderedFor()) < patience {
+			return false
+		}
+	}
+	return slices.ContainsFunc(o.member.waiting, t.couldAddAny)
+}
+
+// hinderedFor returns how long the lane's reads have been failing, or its topics have been awaited.
+func (l *laneState) hinderedFor() (longest time.Duration) {
+	for _, since := range [...]time.Time{l.failingSince, l.unrecordedSince} {
+		if !since.IsZero() {
+			longest = max(longest, time.Since(since))
+		}
+	}
+	return longest
+}
+
+// couldAddAny reports whether some batch of an offer has nothing to wait for.
+func (t *tenure) couldAddAny(o *offer) bool {
+	for i := range o.Blocks {
+		obstacles := t.obstaclesOf(o, i)
+		if slices.ContainsFunc(o.Blocks[i].Batches, func(b lane.Batch) bool { return obstacles.refusal(&b) == nil }) {
+			return true
+		}
+	}
+	return false
+}
+
+// obstacles are the reasons for which a sequencer refuses batches of one block, whatever their numbers.
+type obstacles struct {
+	vacated, unavailable, behind lane.SlotSet
+	overtaken                    lane.SlotSet        // only for batches without a producer
+	unrecalled                   []record.ProducerID // in order
+}
+
+func (t *tenure) obstaclesOf(o *offer, i int) obstacles {
+	l, slots := t.lane(o.Blocks[i].Lane), o.blocks[i].slots
+	found := obstacles{unavailable: slots &^ l.recorded, behind: slots & l.behind}
+	if !l.loaded {
+		found.unavailable = slots
+	}
+	found.vacated = slots & t.s.cfg.Topics.Current().Unclaimed(l.id)
+	found.unrecalled = o.blocks[i].unrecalled
+	return found
+}
+
+func (o *obstacles) any() bool {
+	return o.vacated|o.unavailable|o.behind|o.overtaken != 0 || len(o.unrecalled) > 0
+}
+
+func (o *obstacles) refusal(b *lane.Batch) error {
+	_, unrecalled := slices.BinarySearch(o.unrecalled, b.Producer)
+	switch {
+	case o.vacated.Has(b.Slot):
+		return topic.ErrNotFound
+	case o.unavailable.Has(b.Slot) || unrecalled:
+		return ErrUnavailable
+	case o.behind.Has(b.Slot):
+		return ErrBehind
+	case o.overtaken.Has(b.Slot) && b.Producer == record.NoProducer:
+		return lane.ErrWithdrawn
+	}
+	return nil
+}
+
+// claim gives an offer the next position. It has just been prepared.
+func (t *tenure) claim(o *offer, nowMs int64, unapproving bool) error {
+	nowMs = max(nowMs, t.tip().TimeMs)
+	claim := &Claim{Band: t.b.id, Segment: o.Segment, Term: t.opener.Position, Revision: t.revision, Outcomes: make([]lane.Outcome, o.batches)}
+	for _, i := range o.report.Withdrawn {
+		if i >= 0 && int(i) < o.batches {
+			claim.Outcomes[i].Err = lane.ErrWithdrawn
+		}
+	}
+	contested := t.contested(o)
+	if !unapproving {
+		claim.Contested = contested
+	}
+
+	tentative := lane.NewTentative()
+	entries := make([]*lane.Entry, len(o.Blocks))
+	rest := claim.Outcomes
+	for i := range o.Blocks {
+		block, obstacles := o.Blocks[i].Offer, t.obstaclesOf(o, i)
+		outcomes := rest[:len(block.Batches)]
+		rest = rest[len(block.Batches):]
+		if unapproving && contested != nil {
+			obstacles.overtaken = contested[i]
+		}
+		var refusals map[int]error
+		if obstacles.any() || len(o.report.Withdrawn) > 0 {
+			block.Batches, refusals = withdraw(block.Batches, &obstacles, outcomes)
+		}
+		l := t.lane(o.Blocks[i].Lane)
+		t.s.memory.ration(l, &block)
+		entries[i] = tentative.Sequence(l.state, &block, o.blocks[i].recalled(l), nowMs, outcomes)
+		for j, err := range refusals {
+			outcomes[j].Err = err
+		}
+		t.noteHeld(l, outcomes)
+	}
+
+	entry, err := t.tip().Claim(uint64(t.era), o.Segment, nowMs, entries)
+	if err != nil {
+		return err
+	}
+	e := &openEntry{entry: entry, tentative: tentative, offer: o, claim: claim, withdrawn: len(o.report.Withdrawn)}
+	if err := t.extend(e); err != nil {
+		return err
+	}
+	claim.Encoded = entry.Encode()
+	o.open = e
+	o.member.session.reply(claim)
+	t.s.metrics.claims.Inc()
+	return nil
+}
+
+// withdraw returns a copy of batches in which those are withdrawn that meet an obstacle, with
+// the reason for each. So are those whose outcomes have an error already.
+func withdraw(batches []lane.Batch, obstacles *obstacles, outcomes []lane.Outcome) ([]lane.Batch, map[int]error) {
+	batches = slices.Clone(batches) // the writer shares them
+	refusals := map[int]error{}
+	for i := range batches {
+		err := obstacles.refusal(&batches[i])
+		if err != nil {
+			refusals[i] = err
+		}
+		batches[i].Withdrawn = batches[i].Withdrawn || err != nil || outcomes[i].Err != nil
+	}
+	return batches, refusals
+}
+
+// extend moves the tentative state past an entry.
+func (t *tenure) extend(e *openEntry) error {
+	for i := range t.lanes {
+		l := &t.lanes[i]
+		if err := e.tentative.Apply(l.state, e.entry.Lane(l.id)); err != nil {
+			return err
+		}
+		if l.loaded {
+			t.s.memory.recount(&l.producers, int64(l.state.Producers()))
+		}
+	}
+	e.made = time.Now()
+	t.open = append(t.open, e)
+	return nil
+}

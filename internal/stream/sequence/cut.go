@@ -1,0 +1,158 @@
+package sequence
+
+// Entries are committed in order, so a claim that its writer does not store holds up all behind it.
+// The sequencer then cuts: an opener takes that claim's position, and the offers behind it are claimed again.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+// cutMemory is how long each cut for slowness makes a band more patient.
+const cutMemory = 5 * time.Second
+
+// needsWriter reports whether e cannot be committed until its writer has done more.
+func (e *openEntry) needsWriter() bool {
+	return e.offer != nil && e.encoded == nil && (!e.offer.report.Stored || !e.isApproved())
+}
+
+// isOutdated reports whether e's writer has withdrawn a batch since it was made.
+func (e *openEntry) isOutdated() bool {
+	return e.offer != nil && e.encoded == nil && len(e.offer.report.Withdrawn) > e.withdrawn
+}
+
+func (e *openEntry) isCarried() bool { return e.offer.report.Carries == e.claim.Term }
+
+func (e *openEntry) isApproved() bool {
+	return !e.isOutdated() && (e.claim.Contested == nil || e.offer.report.Approved == e.claim.Term || e.isCarried())
+}
+
+func (t *tenure) cutIfHeldUp() {
+	for i, e := range t.open {
+		switch {
+		case !e.needsWriter():
+			continue
+		case e.offer.member == nil:
+			t.cut(i, reasonAbandoned)
+		case e.isOutdated():
+			t.cut(i, reasonWithdrawn)
+		case t.holdsUpOthers(i):
+			e.offer.member.record.causedCut(e.offer.report.Stored && e.storedFirst())
+			t.slowCuts = append(t.slowCuts, time.Now())
+			t.cut(i, reasonSlowWriter)
+		default:
+			continue
+		}
+		return
+	}
+}
+
+// storedFirst reports whether e's offer was stored before e was made.
+func (e *openEntry) storedFirst() bool { return !e.offer.stored.After(e.made) }
+
+// holdsUpOthers reports whether another writer has run out of patience behind an open entry.
+func (t *tenure) holdsUpOthers(i int) bool {
+	if time.Since(t.open[i].made) < minPatience || time.Now().Before(t.patientUntil) {
+		return false
+	}
+	// If one writer after another is slow, the cause is not theirs, and cuts would only add to it.
+	t.slowCuts = slices.DeleteFunc(t.slowCuts, func(at time.Time) bool { return time.Since(at) > cutMemory })
+	factor := time.Duration(1 + len(t.slowCuts))
+	for _, behind := range t.open[i+1:] {
+		o := behind.offer
+		if o == nil {
+			// An earlier cut waits here, and with it everybody who is to be claimed again.
+			return slices.ContainsFunc(t.members, func(m *member) bool {
+				return m != t.open[i].offer.member && len(m.waiting) > 0 && m.waiting[0].isImpatient(behind.made, factor)
+			})
+		}
+		if o.member != nil && o.member != t.open[i].offer.member && o.isImpatient(behind.made, factor) {
+			return true
+		}
+	}
+	return false
+}
+
+// isImpatient reports whether o is stored, and has waited for long since then and since another moment.
+func (o *offer) isImpatient(since time.Time, factor time.Duration) bool {
+	if o.stored.IsZero() {
+		return false
+	}
+	// Its own upload is the first sign of a store that has just become slow for all.
+	patience := min(factor*max(o.member.record.patience(), o.stored.Sub(o.arrived)), maxPatience)
+	return min(time.Since(o.stored), time.Since(since)) >= patience
+}
+
+// wouldHoldUpOthers reports whether an upload took so long that it would have caused a cut.
+func (t *tenure) wouldHoldUpOthers(uploader *member, took time.Duration) bool {
+	return took > minPatience && slices.ContainsFunc(t.members, func(m *member) bool {
+		return m != uploader && took > m.record.patience()*(patientUploads+1)/patientUploads
+	})
+}
+
+// noteOwnStall gives the writers' messages time to arrive, after this broker has stood still.
+func (t *tenure) noteOwnStall(length time.Duration) {
+	t.patientUntil = time.Now().Add(min(length, minPatience))
+	t.lastProgress = time.Now()
+}
+
+// cut drops the open entries from the i-th on, none of which has been sent, and opens a term in their place.
+func (t *tenure) cut(i int, reason string) {
+	for _, e := range slices.Backward(t.open[i:]) {
+		e.tentative.Undo()
+		if e.offer != nil {
+			t.putBack(e.offer)
+		}
+	}
+	t.open = slices.Delete(t.open, i, len(t.open))
+
+	opener := t.b.id.Opener(t.tip(), t.s.cfg.Broker, t.tip().TimeMs)
+	t.voidImagesFrom(opener.Position)
+	err := t.extend(&openEntry{entry: opener, tentative: lane.NewTentative(), encoded: opener.Encode(), oldest: cluster.NoObjects})
+	if err != nil {
+		t.s.warn("cannot open a term; loading the band again", "band", t.b.id, "error", err)
+		t.startOver()
+		return
+	}
+	t.s.metrics.terms.WithLabelValues(reason).Inc()
+}
+
+// putBack has an offer that has lost its claim wait for another, ahead of its writer's later ones.
+func (t *tenure) putBack(o *offer) {
+	o.open = nil
+	if o.member == nil {
+		delete(t.offers, o.Segment)
+		return
+	}
+	o.late = true
+	o.member.waiting = slices.Insert(o.member.waiting, 0, o)
+}
+
+// reportStalls tells the writers who have done their part, and see nothing come of it.
+func (t *tenure) reportStalls() {
+	if !t.isBusy() || time.Since(t.lastProgress) < 2*minPatience {
+		return
+	}
+	// Another sequencer would have to wait for a slow writer, or to load, just as well.
+	hindered := len(t.open) == 0 || t.open[0].needsWriter()
+	for _, o := range t.offers {
+		if o.member == nil || o.stored.IsZero() {
+			continue
+		}
+		patience := 2*o.member.record.patience() + patientUploads*t.s.committer.usual()
+		waited := min(time.Since(o.stored), time.Since(t.lastProgress), time.Since(o.member.lastStalled))
+		if hindered {
+			patience += maxPatience
+		} else {
+			waited = min(waited, time.Since(t.open[0].made))
+		}
+		if waited >= patience {
+			o.member.lastStalled = time.Now()
+			o.member.session.reply(&Stalled{Band: t.b.id})
+			t.s.metrics.stalls.Inc()
+		}
+	}
+}

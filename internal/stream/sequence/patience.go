@@ -1,0 +1,121 @@
+package sequence
+
+import (
+	"maps"
+	"sync"
+	"time"
+)
+
+const (
+	// minPatience is how long one writer may hold up another on a cluster that is not loaded.
+	minPatience = 300 * time.Millisecond
+	// maxPatience leaves the writer that is held up time to get its answer.
+	maxPatience = 3 * time.Second
+	// patientUploads is the patience in usual uploads, once those are slow.
+	patientUploads = 3
+
+	// A writer that has caused a cut is on probation. That lasts twice as long each time,
+	// until it has caused none for forgiveAfter.
+	minProbation = 2 * time.Second
+	maxProbation = time.Minute
+	forgiveAfter = 2 * time.Minute
+)
+
+// A usualTime is a moving average that one outlier moves little.
+type usualTime time.Duration
+
+func (u *usualTime) add(sample time.Duration) {
+	const weight = 8
+	bounded := min(sample, 4*max(time.Duration(*u), minPatience/patientUploads))
+	*u += (usualTime(bounded) - *u) / weight
+}
+
+// A penalty is a period that doubles each time that it is imposed again soon.
+type penalty struct {
+	length time.Duration
+	until  time.Time
+}
+
+func (p *penalty) lasts() bool { return time.Now().Before(p.until) }
+
+// impose begins a period, or prolongs the present one.
+func (p *penalty) impose(shortest, longest, memory time.Duration) {
+	switch {
+	case time.Since(p.until) > memory:
+		p.length = shortest
+	case !p.lasts():
+		p.length = max(min(2*p.length, longest), shortest)
+	}
+	p.until = time.Now().Add(p.length)
+}
+
+// A writerRecord is how one writer has been doing, in all bands and over all of its Links.
+//
+// On probation, it gets claims only for what it has stored, and the sequencer stores those.
+// That costs it a second PUT's time, and it can hold up nobody. So one writer causes one cut.
+type writerRecord struct {
+	mu        sync.Mutex
+	joined    time.Time
+	upload    usualTime // from an Offer until it is Stored
+	probation penalty
+	// unapproving is for a writer that has held up others with a Contested claim of a stored offer.
+	// Its contested batches are withdrawn without asking.
+	unapproving penalty
+}
+
+// patience is how long this writer can be expected to wait for another. It follows the writer's
+// own uploads, so a loaded cluster gets more patient, and a sick writer earns nothing by being slow.
+func (w *writerRecord) patience() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return min(max(patientUploads*time.Duration(w.upload), minPatience), maxPatience)
+}
+
+// uploaded takes in the time of one upload. slow says that it would have caused a cut.
+func (w *writerRecord) uploaded(took time.Duration, slow bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.upload.add(took)
+	if slow && w.probation.lasts() {
+		w.probation.impose(minProbation, maxProbation, forgiveAfter)
+	}
+}
+
+// causedCut takes in a cut. stored says that the writer's offer lacked only its approval.
+func (w *writerRecord) causedCut(stored bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.probation.impose(minProbation, maxProbation, forgiveAfter)
+	if stored {
+		w.unapproving.impose(minProbation, maxProbation, forgiveAfter)
+	}
+}
+
+func (w *writerRecord) standing() (onProbation, unapproving bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.probation.lasts(), w.unapproving.lasts()
+}
+
+// writerRecords finds the record of a writer that joins.
+type writerRecords struct {
+	mu     sync.Mutex
+	byName map[string]*writerRecord
+}
+
+func (r *writerRecords) of(writer string) *writerRecord {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byName == nil {
+		r.byName = map[string]*writerRecord{}
+	}
+	record := r.byName[writer]
+	if record == nil {
+		// The bands that have a forgotten writer keep its record, so that costs little.
+		maps.DeleteFunc(r.byName, func(_ string, old *writerRecord) bool { return time.Since(old.joined) > time.Hour })
+		record = &writerRecord{}
+		r.byName[writer] = record
+	}
+	record.joined = time.Now()
+	return record
+}
