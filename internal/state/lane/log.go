@@ -127,7 +127,7 @@ func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry
 
 func (l Log) readHot(ctx context.Context, c *Checkpoint, into producers) error {
 	if c.Hot.Object == "" {
-		return nil
+		return l.readCarried(ctx, c, into)
 	}
 	data, err := l.Store.Get(ctx, c.Hot.Object, c.Hot.Range)
 	if err != nil {
@@ -136,7 +136,7 @@ func (l Log) readHot(ctx context.Context, c *Checkpoint, into producers) error {
 	if err := decodeProducers(data, into); err != nil {
 		return fmt.Errorf("%s: %w", c.Hot.Object, err)
 	}
-	return nil
+	return l.readCarried(ctx, c, into)
 }
 
 // VerifyHot reads the producers that a checkpoint has in memory.
