@@ -191,6 +191,20 @@ func (id ID) decodeTrail(data []byte) (previous Extent, entries []*Entry, err er
 		previous.Object, entries, err = decodeTrimmed(data)
 		return previous, entries, err
 	}
+	previous, trimmed, err := id.decodeBandTrail(data)
+	return previous, id.In(trimmed), err
+}
+
+// ReadBandTrail is ReadTrail for the whole entries of the lane's band. It fails at those from before level 4.
+func (l Log) ReadBandTrail(ctx context.Context, id ID, at Extent) (previous Extent, entries []*BandEntry, _ error) {
+	data, err := l.Store.Get(ctx, at.Object, at.Range)
+	if err != nil {
+		return Extent{}, nil, err
+	}
+	return id.decodeBandTrail(data)
+}
+
+func (id ID) decodeBandTrail(data []byte) (previous Extent, entries []*BandEntry, _ error) {
 	payload, err := trimmedBandFormat.Open(data)
 	if err != nil {
 		return Extent{}, nil, err
@@ -207,7 +221,7 @@ func (id ID) decodeTrail(data []byte) (previous Extent, entries []*Entry, err er
 		if err != nil {
 			return Extent{}, nil, err
 		}
-		entries = append(entries, e.Lane(id))
+		entries = append(entries, e)
 	}
 	return previous, entries, r.Close()
 }

@@ -62,9 +62,17 @@ func (t *tenure) awaitEra() {
 	})
 }
 
+// tryClaim reports whether an offer has stopped waiting.
 func (t *tenure) tryClaim(o *offer) bool {
+	if o.doubtful {
+		if result := t.clearDoubt(o); result != nil {
+			delete(t.offers, o.Segment)
+			o.member.session.reply(result)
+			return true
+		}
+	}
 	onProbation, unapproving := o.member.record.standing()
-	if !t.mayClaim() || onProbation && !o.report.Stored {
+	if o.doubtful || !t.mayClaim() || onProbation && !o.report.Stored {
 		return false
 	}
 	if _, open := t.s.cfg.Cluster.CurrentEra(); !open {

@@ -38,6 +38,8 @@ type offer struct {
 
 	report          Report
 	arrived, stored time.Time
+	// doubtful says that it may have been committed before the history begins.
+	doubtful bool
 	// late says that its segment cannot be counted on to carry its next claim.
 	late bool
 	open *openEntry // nil while it waits for a claim
@@ -123,6 +125,7 @@ func (t *tenure) takeOffer(m *member, sent *Offer) {
 		return
 	}
 	o.member = m
+	o.doubtful = sent.Resent && sent.After < t.history.floor
 	m.waiting = append(m.waiting, o)
 	t.offers[o.Segment] = o
 }
@@ -136,8 +139,6 @@ func (t *tenure) admit(sent *Offer) (*offer, error) {
 		return nil, topic.ErrNotFound
 	case !wellFormed:
 		return nil, ErrUnavailable
-	case sent.Resent && sent.After < t.history.floor:
-		return nil, ErrForgotten
 	case sent.Era != t.era:
 		t.doubtEra(sent.Era)
 		return nil, ErrOtherEra

@@ -16,7 +16,7 @@ const (
 
 	// A writer that has caused a cut is on probation. That lasts twice as long each time,
 	// until it has caused none for forgiveAfter.
-	minProbation = 2 * time.Second
+	minProbation = 5 * time.Second
 	maxProbation = time.Minute
 	forgiveAfter = 2 * time.Minute
 )
@@ -54,10 +54,12 @@ func (p *penalty) impose(shortest, longest, memory time.Duration) {
 // On probation, it gets claims only for what it has stored, and the sequencer stores those.
 // That costs it a second PUT's time, and it can hold up nobody. So one writer causes one cut.
 type writerRecord struct {
-	mu        sync.Mutex
-	joined    time.Time
-	upload    usualTime // from an Offer until it is Stored
-	probation penalty
+	mu     sync.Mutex
+	joined time.Time
+	upload usualTime // from an Offer until it is Stored
+	// Probation ends at the first prompt upload after its time is up.
+	onProbation bool
+	probation   penalty
 	// unapproving is for a writer that has held up others with a Contested claim of a stored offer.
 	// Its contested batches are withdrawn without asking.
 	unapproving penalty
@@ -76,15 +78,17 @@ func (w *writerRecord) uploaded(took time.Duration, slow bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.upload.add(took)
-	if slow && w.probation.lasts() {
+	if slow && w.onProbation {
 		w.probation.impose(minProbation, maxProbation, forgiveAfter)
 	}
+	w.onProbation = w.probation.lasts()
 }
 
 // causedCut takes in a cut. stored says that the writer's offer lacked only its approval.
 func (w *writerRecord) causedCut(stored bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.onProbation = true
 	w.probation.impose(minProbation, maxProbation, forgiveAfter)
 	if stored {
 		w.unapproving.impose(minProbation, maxProbation, forgiveAfter)
@@ -94,7 +98,7 @@ func (w *writerRecord) causedCut(stored bool) {
 func (w *writerRecord) standing() (onProbation, unapproving bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.probation.lasts(), w.unapproving.lasts()
+	return w.onProbation, w.unapproving.lasts()
 }
 
 // writerRecords finds the record of a writer that joins.

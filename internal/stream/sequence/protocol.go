@@ -30,7 +30,8 @@ package sequence
 //
 //   - With no sequencer known, it sends Join to the one that routing hints at.
 //   - At a Redirect, it sends Join to the broker named, and passes Replace on.
-//   - If the Link of its sequencer, or of its last Join, closes or is Silent, or brings Stalled, it
+//   - If the Link of its sequencer closes, it dials that broker again, and sends Join.
+//   - If the Link of its last Join closes, or either is Silent or brings Stalled, it
 //     sends Join to its OWN sequencer, with that broker in Replace. That is only a request: a Link
 //     that is still open stays in use until a Welcome with a higher Term comes.
 //   - A Join may get no answer. It is sent again, about every 100 ms, while its reason holds.

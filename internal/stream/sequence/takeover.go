@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// A broker that has lost a band, or a race for it, leaves the winner in peace for a truce: long enough
-	// to load the band, store claims and commit them. So two that cannot reach each other both get on.
+	// Brokers that cannot reach each other take a band in turns. Nobody ends a term before minTruce, which is
+	// long enough to load the band, store claims and commit them. One that keeps losing the band waits longer.
 	minTruce    = 600 * time.Millisecond
 	maxTruce    = 2 * time.Second
 	truceMemory = 10 * time.Second
@@ -30,6 +30,8 @@ const (
 
 	// handoverAfter is how long routing must have hinted at another broker, since brokers learn of it at different times.
 	handoverAfter = time.Second
+	// minTenure keeps a band from being handed on while routing flaps, or brokers take it in turns.
+	minTenure = 2 * maxTruce
 	// maxHandoverWait bounds the wait for open claims. Their writers offer them again.
 	maxHandoverWait = 400 * time.Millisecond
 	// A band goes back to a broker that has failed it only after a wait, which doubles each time.
@@ -48,6 +50,8 @@ type takeover struct {
 	joins   []waitingJoin // one for each session at most
 	seeking bool          // a look at the catalog, or an opener, is under way
 
+	youngTerm     lane.Position // the last whose age was looked at
+	youngUntil    time.Time
 	truce         penalty
 	lastSlowLook  time.Time
 	replaced      int32 // the broker that the band was last taken from, while returnWait lasts
@@ -63,9 +67,10 @@ type waitingJoin struct {
 
 // A sighting is what a look at the catalog has found.
 type sighting struct {
-	era    cluster.Era
-	newest *lane.BandEntry // nil if the band has no entry
-	took   time.Duration
+	era      cluster.Era
+	newest   *lane.BandEntry // nil if the band has no entry
+	openedMs int64           // when its term began; zero if that is long ago
+	took     time.Duration
 }
 
 // holderAfter returns the broker whose term is open after an entry, which may be nil.
@@ -121,8 +126,16 @@ func (b *band) look(ctx context.Context) (seen sighting, err error) {
 		return sighting{}, err
 	}
 	seen.took = time.Since(began)
-	if item := view.First(0); item.Revision != 0 {
-		seen.newest, err = lane.DecodeBandItem(item)
+	if view.First(0).Revision == 0 {
+		return seen, nil
+	}
+	seen.newest, err = lane.DecodeBandItem(view.First(0))
+	if err != nil {
+		return sighting{}, err
+	}
+	item, err := catalog.Get(ctx, b.s.cfg.Catalog, b.id.Key(seen.newest.Term))
+	if opener, absent := lane.DecodeBandItem(item); absent == nil {
+		seen.openedMs = opener.TimeMs
 	}
 	return seen, err
 }
@@ -142,11 +155,8 @@ func (b *band) decide(ctx context.Context, seen sighting) {
 	case holder == self || holder == Nobody:
 		b.open(ctx, seen)
 	case !replaces(holder):
-		if complains {
-			b.callTruce() // another writer had the same complaint, and was first
-		}
 		b.redirectJoins(holder, Nobody)
-	case b.truce.lasts() || b.blamesCatalog(seen):
+	case b.isYoung(seen) || b.truce.lasts() || b.blamesCatalog(seen):
 		b.joins = nil
 	default:
 		b.open(ctx, seen)
@@ -155,9 +165,22 @@ func (b *band) decide(ctx context.Context, seen sighting) {
 
 func (b *band) callTruce() {
 	b.lastContested = time.Now()
-	if !b.truce.lasts() {
-		b.truce.impose(minTruce, maxTruce, truceMemory)
+	b.truce.impose(minTruce, maxTruce, truceMemory)
+}
+
+// isYoung reports whether the newest term has yet to have its turn. A wrong clock cannot prolong that.
+func (b *band) isYoung(seen sighting) bool {
+	if seen.newest.Term != b.youngTerm {
+		age := max(b.s.cfg.Now().Sub(time.UnixMilli(seen.openedMs)), 0)
+		turn := minTruce
+		if time.Since(b.truce.until) < truceMemory {
+			turn = b.truce.length
+		}
+		b.youngTerm = seen.newest.Term
+		b.youngUntil = time.Now().Add(turn - age)
+		b.lastContested = time.Now()
 	}
+	return time.Now().Before(b.youngUntil)
 }
 
 // blamesCatalog gives the sequencer time to get going again, if the catalog has just been away.
@@ -315,7 +338,8 @@ func (t *tenure) considerHandover() {
 	if t.hintedSince.IsZero() {
 		t.hintedSince = time.Now()
 	}
-	if time.Since(t.hintedSince) < handoverAfter && !t.s.draining.Load() {
+	tooSoon := time.Since(t.hintedSince) < handoverAfter || time.Since(t.began) < minTenure
+	if tooSoon && !t.s.draining.Load() {
 		return
 	}
 	if t.resigning.IsZero() {

@@ -43,7 +43,7 @@ type tenure struct {
 	offers  map[string]*offer // by segment: all that wait for a claim, or are open
 	lanes   [lane.BandLanes]laneState
 
-	lastOffer, lastProgress time.Time
+	began, lastOffer, lastProgress time.Time
 	// No writer is blamed before patientUntil, since this broker has been held up itself.
 	patientUntil time.Time
 	slowCuts     []time.Time // the recent ones
@@ -77,8 +77,8 @@ func newTenure(running context.Context, b *band, era cluster.Era, stored *lane.B
 	t := &tenure{
 		s: b.s, b: b, era: era, cancel: cancel,
 		firstTerm: opener.Position, opener: opener, committed: opener, revision: opener.Revision,
-		history: newHistory(stored.Entries), offers: map[string]*offer{},
-		lastOffer: time.Now(), lastProgress: time.Now(),
+		history: newHistory(stored), offers: map[string]*offer{},
+		began: time.Now(), lastOffer: time.Now(), lastProgress: time.Now(),
 	}
 	t.spawn = func(task func(context.Context) func()) {
 		b.s.tasks.Go(func() { t.post(task(ctx)) })

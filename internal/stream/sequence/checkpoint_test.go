@@ -1,0 +1,90 @@
+package sequence_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/sequence"
+	"github.com/tarnhq/tarn/internal/table/tabletest"
+)
+
+func TestATableThatCatchesUpDuringACheckpointIsNoLongerRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := tabletest.New(t, time.Hour)
+		behind, neighbour := w.Create("behind", 1), w.Create("neighbour", 1)
+		a := (&rig{t: t, catalog: w.Catalog, store: w.Store}).start(1, sequence.Config{CheckpointEntries: 4, MaxBacklog: 5})
+		var next int32
+		for ; a.produce(event(behind, 0, 1, next)).Err == nil; next++ {
+			if next > 100 {
+				t.Fatal("never refused")
+			}
+		}
+
+		// The neighbour makes a checkpoint due, which is tried until the table has caught up.
+		a.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
+			if c.Op == objstore.OpPut && strings.HasPrefix(c.Name, lane.Folder) {
+				return objstore.ErrInjected
+			}
+			return do()
+		})
+		for i := range int32(5) {
+			a.produce(event(neighbour, 0, 1, i))
+		}
+		time.Sleep(5 * time.Second)
+		w.Propose(behind)
+		w.Commit(behind)
+		a.store.SetHook(nil)
+
+		time.Sleep(10 * time.Second)
+		if got := a.produce(event(behind, 0, 1, next)); got.Err != nil {
+			t.Error(got.Err)
+		}
+	})
+}
+
+// Until then every backup has to hold its entries whole, since they tell of its producers.
+func TestALaneThatFallsQuietWithManyEntriesIsCheckpointed(t *testing.T) {
+	for entries, want := range map[int32]lane.Position{20: 0, 150: 151} { // the opener comes first
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			a := r.start(1, defaults)
+			orders := a.create("orders", 1)
+			for sequence := range entries {
+				must(0, a.produce(event(orders, 0, 7, sequence)).Err)
+			}
+			time.Sleep(time.Minute)
+			id, _ := orders.Place(0)
+			if got := must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Position; got != want {
+				t.Errorf("after %d entries the checkpoint is at %d", entries, got)
+			}
+			if retry := r.start(2, defaults).produce(event(orders, 0, 7, entries-1)); retry.Err != nil || int32(retry.Offset) != entries-1 {
+				t.Errorf("a retry got offset %d, and %v", retry.Offset, retry.Err)
+			}
+		})
+	}
+}
+
+// No table ever takes these events, so every checkpoint adds a spill, and those count as backlog.
+func TestQuietLanesCheckpointsTakeLittleOfTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		a := r.start(1, sequence.Config{MaxBacklog: 32})
+		orders, sequence := a.create("orders", 1), int32(0)
+		for range 12 {
+			for range 65 {
+				must(0, a.produce(event(orders, 0, 7, sequence)).Err)
+				sequence++
+			}
+			time.Sleep(20 * time.Second)
+		}
+		id, _ := orders.Place(0)
+		if spills := len(must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Spills); spills > 5 {
+			t.Errorf("%d entries make %d spills", sequence, spills)
+		}
+	})
+}
