@@ -260,13 +260,18 @@ func (s *sequencers) drop(l *link) {
 		if b.link != l && b.next != l.broker {
 			continue
 		}
-		if b.link == l {
+		worked := b.link == l
+		if worked {
 			b.link = nil
 		}
-		if len(b.offers) > 0 {
-			s.turnTo(b, s.cfg.Broker, l.broker)
-		} else {
+		switch {
+		case len(b.offers) == 0:
 			s.turnTo(b, sequence.Nobody, sequence.Nobody)
+		case worked:
+			// Maybe only the connection broke. A dead broker refuses the next one at once.
+			s.turnTo(b, l.broker, sequence.Nobody)
+		default:
+			s.turnTo(b, s.cfg.Broker, l.broker)
 		}
 	}
 }
