@@ -1,7 +1,9 @@
 package console
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -37,31 +39,61 @@ func (c *Console) survey(ctx context.Context, t *topic.Topic) (*survey, error) {
 		return nil, err
 	}
 	s, shares := &survey{root: roots[0], ends: make(index.Offsets, t.Partitions)}, t.Shares()
-	ranges := make([]catalog.Range, len(shares))
-	for i, share := range shares {
+	newest, err := c.readNewest(ctx, s.root, shares)
+	if err != nil {
+		return nil, err
+	}
+	var best liveliness
+	for _, share := range shares {
+		e := newest[share.Lane.Band()]
+		if e == nil {
+			continue
+		}
+		ends := e.Ends(share.Lane)
+		var events record.Offset
+		for partition, slot := range share.Partitions() {
+			s.ends[partition] = ends[slot]
+			events += ends[slot]
+		}
+		this := liveliness{e.TimeMs, s.root.Folded(share.Lane)}
+		if e.Filled(share.Lane)&share.Slots() != 0 {
+			this.written = e.Position
+		}
+		if events > 0 && cmp.Or(cmp.Compare(this.bandMs, best.bandMs), cmp.Compare(this.written, best.written)) > 0 {
+			s.lively = share.FirstPartition
+			best = this
+		}
+	}
+	return s, nil
+}
+
+// liveliness is when a lane's band was last written, and the last position that is known to have events for the lane.
+type liveliness struct {
+	bandMs  int64
+	written lane.Position
+}
+
+// readNewest returns the newest entry of each of a topic's bands that has one.
+func (c *Console) readNewest(ctx context.Context, root *index.Root, shares []topic.Share) (map[lane.Band]*lane.BandEntry, error) {
+	folded := map[lane.Band]lane.Position{}
+	for _, share := range shares {
+		folded[share.Lane.Band()] = max(folded[share.Lane.Band()], root.Folded(share.Lane), 1)
+	}
+	var ranges []catalog.Range
+	for band, position := range folded {
 		// etcd visits every key of a range to find its last, so the range starts late.
-		ranges[i] = share.Lane.After(max(s.root.Folded(share.Lane), 1) - 1)
-		ranges[i].Reverse, ranges[i].Limit = true, 1
+		keys := band.NewestEntry()
+		keys.Start = band.Key(position)
+		ranges = append(ranges, keys)
 	}
 	view, err := c.cfg.Catalog.Read(ctx, catalog.Latest, ranges...)
 	if err != nil {
 		return nil, err
 	}
-	var newestMs int64
-	for i, share := range shares {
-		entries, err := lane.DecodeEntries(view.Ranges[i])
-		if err != nil {
-			return nil, err
-		}
-		for _, e := range entries {
-			var events record.Offset
-			for partition, slot := range share.Partitions() {
-				s.ends[partition], events = e.Runs[slot].End, events+e.Runs[slot].End
-			}
-			if events > 0 && e.TimeMs > newestMs {
-				s.lively, newestMs = share.FirstPartition, e.TimeMs
-			}
-		}
+	entries, err := lane.DecodeBandEntries(slices.Concat(view.Ranges...))
+	newest := map[lane.Band]*lane.BandEntry{}
+	for _, e := range entries {
+		newest[e.Band] = e
 	}
-	return s, nil
+	return newest, err
 }

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -44,6 +45,7 @@ func (p *pass) band(ctx context.Context, band index.Band) error {
 			ids = append(ids, id)
 		}
 	}
+	read := sync.OnceValues(func() (*lane.BandLog, error) { return p.readBand(ctx, band) })
 	return each(ids, func(id lane.ID) error {
 		s := subject{name: fmt.Sprint("lane ", id)}
 		// Joints first, because the catalog keeps a revision for seconds only.
@@ -53,21 +55,32 @@ func (p *pass) band(ctx context.Context, band index.Band) error {
 		if err := p.judge(s, err); err != nil {
 			return err
 		}
-		if err := p.judge(s, p.history(ctx, s, id)); err != nil {
+		if err := p.judge(s, p.history(ctx, s, id, read)); err != nil {
 			return err
 		}
 		return each(joints, func(j joint) error { return p.judge(subjectOf(j.Topic), p.joint(ctx, j)) })
 	})
 }
 
+func (p *pass) readBand(ctx context.Context, band index.Band) (*lane.BandLog, error) {
+	read, err := p.log.ReadBand(ctx, band)
+	if err == nil {
+		p.count(Report{Entries: int64(len(read.Entries))})
+	}
+	return read, err
+}
+
 // history checks that a lane's entries are dense, and that a broker could
 // rebuild its producers' state.
-func (p *pass) history(ctx context.Context, s subject, id lane.ID) error {
-	checkpoint, entries, err := p.log.Read(ctx, id)
+func (p *pass) history(ctx context.Context, s subject, id lane.ID, read func() (*lane.BandLog, error)) error {
+	band, err := read()
 	if err != nil {
 		return err
 	}
-	p.count(Report{Entries: int64(len(entries))})
+	if err := band.Damaged[id.InBand()]; err != nil {
+		return err
+	}
+	checkpoint, entries := band.Lane(id)
 	for _, object := range checkpoint.Objects() {
 		p.claim(s, object, inspect.Claim{})
 	}
@@ -75,9 +88,7 @@ func (p *pass) history(ctx context.Context, s subject, id lane.ID) error {
 }
 
 func (p *pass) readJoints(ctx context.Context, at catalog.Revision, id lane.ID, tenants []topic.Tenant) ([]joint, error) {
-	last := id.Newest()
-	last.KeysOnly = false
-	ranges := []catalog.Range{last}
+	ranges := []catalog.Range{id.Band().NewestEntry()}
 	for _, tenant := range tenants {
 		ranges = append(ranges, catalog.Key(index.RootKey(tenant.Topic.ID)))
 	}
@@ -85,7 +96,7 @@ func (p *pass) readJoints(ctx context.Context, at catalog.Revision, id lane.ID, 
 	if err != nil {
 		return nil, err
 	}
-	newest, err := lane.DecodeEntries(view.Ranges[0])
+	newest, err := id.EntriesIn(view.Ranges[0])
 	if err != nil {
 		return nil, err
 	}

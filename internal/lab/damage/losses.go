@@ -91,21 +91,25 @@ func (v *Vandal) MayForget(topic string) bool {
 // followEntries notes every entry until ctx ends.
 func (v *Vandal) followEntries(ctx context.Context) {
 	note := func(item catalog.Item) {
-		entry, err := lane.DecodeEntry(item.Value)
-		if err != nil || entry.IsHole() {
+		entry, err := lane.DecodeBandEntry(item.Value)
+		if err != nil || entry.Kind != lane.KindClaim {
 			return
 		}
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		segment := entry.Block.Segment
+		segment := entry.Object()
 		if v.losses.entries[segment] == nil {
 			v.losses.entries[segment] = map[string]*lane.Entry{}
 		}
-		v.losses.entries[segment][item.Key] = entry.ForReading()
+		for _, id := range entry.Band.Lanes() {
+			if entry.Filled(id) != 0 {
+				v.losses.entries[segment][fmt.Sprint(item.Key, "/", id)] = entry.Lane(id).ForReading()
+			}
+		}
 	}
 	// Entries stay in the catalog for longer than it takes to mend a broken watch.
 	for first := true; first || sleep(ctx, retryPause/10); first = false {
-		keys := catalog.Prefix(lane.EntryPrefix)
+		keys := catalog.Prefix(lane.BandPrefix)
 		view, err := v.config.Catalog.Read(ctx, catalog.Latest, keys)
 		if err != nil {
 			continue

@@ -28,6 +28,7 @@ var stepsBeforeThePause = []step{
 // fail them, since no repair can run before the pause is over.
 var stepsInThePause = []step{
 	{"record the new level in the bucket", 3, (*migration).markBucket},
+	{"give each band one commit order", 3, (*migration).joinLanes},
 	{"keep the rows that have left the stream", 1, (*migration).keepRowsBelowStarts},
 	{"store the first image of the new level", 3, (*migration).storeImage},
 }

@@ -92,15 +92,19 @@ func (r *run) keepStray(ctx context.Context, s stray) error {
 // sendWithAccount is send for a transaction that may give something up. If done has any
 // loss, its account is written first, and marked once the transaction has applied.
 func (r *run) sendWithAccount(ctx context.Context, done *Report, oldest cluster.Generation, txn catalog.Txn) error {
+	return r.withAccount(ctx, done, func() error { return r.send(ctx, oldest, txn) })
+}
+
+func (r *run) withAccount(ctx context.Context, done *Report, send func() error) error {
 	if len(done.Lost)+len(done.LostProducers) == 0 {
-		return r.send(ctx, oldest, txn)
+		return send()
 	}
 	name := Folder + r.cluster.NewName()
 	if err := r.store.Put(ctx, name+".txt", account(done, name)); err != nil {
 		return err
 	}
 	done.Accounts = []string{name + ".txt"}
-	err := r.send(ctx, oldest, txn)
+	err := send()
 
 	// The marks only spare the reader a doubt, so failing to write one changes nothing.
 	var markErr error

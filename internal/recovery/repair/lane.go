@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // remakePoll is how often a repair looks whether a broker has made a checkpoint.
@@ -22,9 +24,9 @@ const remakePoll = 250 * time.Millisecond
 // A laneMemory is what one attempt at a lane leaves for the next.
 type laneMemory struct {
 	// asked says that the brokers were asked for the lane's producers while its
-	// newest entry was at head. No id from nextID on had been handed out by then.
+	// slots had these ends. No id from nextID on had been handed out by then.
 	asked  bool
-	head   lane.Position
+	ends   [lane.Slots]record.Offset
 	nextID record.ProducerID
 }
 
@@ -177,7 +179,7 @@ func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
 	if damage == nil {
 		return 0, err
 	}
-	object := l.checkpoint.Hot.Object
+	object := damagedHot(l.checkpoint, damage)
 	l.suspect(object)
 	if l.mend.DeriveHot() {
 		l.changed = true
@@ -188,20 +190,30 @@ func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
 		return 1, fmt.Errorf("lane %d has a checkpoint, but no entries", l.id)
 	}
 
-	head := l.entries[len(l.entries)-1].Position
-	if asked := l.memory.asked && l.memory.head == head; !asked && !l.DryRun {
+	ends := l.band.Newest().Ends(l.id)
+	if asked := l.memory.asked && l.memory.ends == ends; !asked && !l.DryRun {
 		l.done, l.givenUp, l.changed = Report{}, nil, false
-		l.commit = func(ctx context.Context) error { return l.askBrokers(ctx, head) }
+		l.commit = func(ctx context.Context) error { return l.askBrokers(ctx, object, ends) }
 		return 1, nil
 	}
 	l.giveUp(object)
 	return 1, l.mend.HoldHot(l.memory.nextID)
 }
 
+// damagedHot returns the object that an error of VerifyHot is about.
+func damagedHot(c *lane.Checkpoint, damage error) string {
+	for _, carried := range c.Carried {
+		if strings.Contains(damage.Error(), carried.Object) {
+			return carried.Object
+		}
+	}
+	return c.Hot.Object
+}
+
 // askBrokers waits for a broker that has the lane's producers in memory to store
 // them again. The wait is also long enough for brokers to drop the producer ids that
 // they had in hand, so that no producer which starts afterwards is held.
-func (l *laneLook) askBrokers(ctx context.Context, head lane.Position) error {
+func (l *laneLook) askBrokers(ctx context.Context, object string, ends [lane.Slots]record.Offset) error {
 	nextID, err := l.cluster.NextProducerID(ctx)
 	if err != nil {
 		return inspect.UnreachableError{Err: err}
@@ -216,11 +228,11 @@ func (l *laneLook) askBrokers(ctx context.Context, head lane.Position) error {
 			return err
 		}
 		if now.Hot != l.checkpoint.Hot {
-			l.mended(l.checkpoint.Hot.Object, "a broker had the producers' sequence numbers in memory, and stored them again")
+			l.mended(object, "a broker had the producers' sequence numbers in memory, and stored them again")
 			return nil
 		}
 	}
-	*l.memory = laneMemory{asked: true, head: head, nextID: nextID}
+	*l.memory = laneMemory{asked: true, ends: ends, nextID: nextID}
 	return nil
 }
 
@@ -261,12 +273,27 @@ func (l *laneLook) install(ctx context.Context) error {
 	if err := l.mend.Stage(ctx, l.store, l.cluster.NewName()); err != nil {
 		return err
 	}
-	txn, err := l.mend.Txn(ctx, l.catalog)
-	if err != nil {
-		return err
+	return l.withAccount(ctx, &l.done, func() error { return l.sendMend(ctx, generation) })
+}
+
+// maxAppendTries bounds the races that one attempt may lose to the entries of the band's other lanes.
+const maxAppendTries = 32
+
+func (l *laneLook) sendMend(ctx context.Context, generation cluster.Generation) error {
+	for range maxAppendTries {
+		txn, err := l.mend.Txn(ctx, l.catalog)
+		if err != nil {
+			return err
+		}
+		txn.If = append(txn.If, l.topics.Guard())
+		if !l.mend.Appends() {
+			return l.send(ctx, generation, txn)
+		}
+		if err := l.sendToBand(ctx, generation, txn); !errors.Is(err, catalog.ErrConflict) {
+			return err
+		}
 	}
-	txn.If = append(txn.If, l.topics.Guard())
-	return l.sendWithAccount(ctx, &l.done, generation, txn)
+	return catalog.ErrConflict
 }
 
 func (l *laneLook) loss(object string) ProducerLoss {

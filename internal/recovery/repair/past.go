@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -20,6 +21,20 @@ import (
 // of each key in a range.
 func (r *run) past(ctx context.Context, keys catalog.Range) ([]catalog.Item, error) {
 	return backup.Search(ctx, envelopes{r.store}, r.cluster.Identity(), keys)
+}
+
+// pastOfBoth is past for the entries of bands, and for those that their lanes had before an upgrade.
+func (r *run) pastOfBoth(ctx context.Context, ofBands, ofLanes catalog.Range) ([]catalog.Item, error) {
+	items, err := r.past(ctx, ofBands)
+	if err != nil {
+		return nil, err
+	}
+	progress, err := cluster.ReadProgress(ctx, r.catalog)
+	if err != nil || progress.Upgrade.From == 0 {
+		return items, err
+	}
+	earlier, err := r.past(ctx, ofLanes)
+	return append(items, earlier...), err
 }
 
 // envelopes is a Store whose objects are one envelope each. It reads steadily those
@@ -50,7 +65,7 @@ func (t *tableLook) pastEntries(ctx context.Context, id lane.ID, lost []lane.Spi
 	if err != nil {
 		return nil, err
 	}
-	entries, err = entriesOf(id, items)
+	entries, err = id.EntriesIn(items)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +145,7 @@ func (t *tableLook) unsweptEntries(ctx context.Context) (map[lane.ID][]*lane.Ent
 	}
 	unswept := map[lane.ID][]*lane.Entry{}
 	for _, share := range t.topic.Shares() {
-		entries, err := entriesOf(share.Lane, items)
+		entries, err := share.Lane.EntriesIn(items)
 		if err != nil {
 			return nil, err
 		}
@@ -149,14 +164,4 @@ func (r *run) readEarlierEntries(ctx context.Context) (map[lane.ID][]*lane.Entry
 		byLane[e.Lane] = append(byLane[e.Lane], e)
 	}
 	return byLane, err
-}
-
-// entriesOf decodes a lane's entries among items, which are in key order.
-func entriesOf(id lane.ID, items []catalog.Item) ([]*lane.Entry, error) {
-	keys := id.After(0)
-	place := func(key string) int {
-		i, _ := slices.BinarySearchFunc(items, key, func(item catalog.Item, key string) int { return cmp.Compare(item.Key, key) })
-		return i
-	}
-	return lane.DecodeEntries(items[place(keys.Start):place(keys.End)])
 }

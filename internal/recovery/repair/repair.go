@@ -155,7 +155,7 @@ func newRun(cfg Config) *run {
 	r.earlierEntries = catalog.NewFresh(r.readEarlierEntries)
 	r.uploader = readback.New("repair", store, cfg.Logger, nil)
 	r.entrySearch = catalog.NewFresh(func(ctx context.Context) ([]catalog.Item, error) {
-		return r.past(ctx, catalog.Prefix(lane.EntryPrefix))
+		return r.pastOfBoth(ctx, catalog.Prefix(lane.BandPrefix), catalog.Prefix(lane.EntryPrefix))
 	})
 	return r
 }
@@ -468,11 +468,26 @@ func (r *run) carryOut(ctx context.Context, a *attempt) error {
 }
 
 // send commits a transaction that can apply only once.
-func (r *run) send(ctx context.Context, oldest cluster.Generation, txn catalog.Txn) (err error) {
+func (r *run) send(ctx context.Context, oldest cluster.Generation, txn catalog.Txn) error {
+	return sendBy(ctx, func(ctx context.Context) (catalog.Result, error) { return r.cluster.Commit(ctx, oldest, txn) })
+}
+
+// sendToBand is send for a transaction that appends to a band.
+func (r *run) sendToBand(ctx context.Context, oldest cluster.Generation, txn catalog.Txn) error {
+	return sendBy(ctx, func(ctx context.Context) (catalog.Result, error) {
+		era, err := r.cluster.Era(ctx)
+		if err != nil {
+			return catalog.Result{}, err
+		}
+		return r.cluster.CommitIn(ctx, era, oldest, txn)
+	})
+}
+
+func sendBy(ctx context.Context, commit func(context.Context) (catalog.Result, error)) (err error) {
 	inDoubt := false
 	for range maxSends {
 		sending, cancel := context.WithTimeout(ctx, commitTimeout)
-		_, err = r.cluster.Commit(sending, oldest, txn)
+		_, err = commit(sending)
 		cancel()
 		switch {
 		case err == nil:

@@ -60,11 +60,11 @@ func (l *laneLook) lookAtSpills(ctx context.Context) (err error) {
 		return nil
 	}
 
-	items, err := l.past(ctx, l.id.After(0))
+	items, err := l.pastOfBoth(ctx, l.id.Band().After(0), l.id.After(0))
 	if err != nil {
 		return err
 	}
-	past, err := lane.DecodeEntries(items)
+	past, err := l.id.EntriesIn(items)
 	if err != nil {
 		return err
 	}

@@ -43,19 +43,33 @@ type tail struct {
 // readLanes reads what the catalog has of the topic's lanes.
 func (t *tableLook) readLanes(ctx context.Context) error {
 	t.tails = map[topic.Share]*tail{}
+	shares := map[lane.Band][]topic.Share{}
 	for _, share := range t.topic.Shares() {
 		t.tails[share] = &tail{recovered: map[lane.Position]bool{}}
+		shares[share.Lane.Band()] = append(shares[share.Lane.Band()], share)
 	}
-	return each(t.topic.Shares(), maxParallelReads, func(share topic.Share) (err error) {
-		tail := t.tails[share]
-		for range maxLaneReads {
-			tail.checkpoint, tail.entries, err = t.log.Read(ctx, share.Lane)
-			if !inspect.Unreachable(err) || errors.Is(err, context.DeadlineExceeded) {
-				break
-			}
+	return each(slices.Sorted(maps.Keys(shares)), maxParallelReads, func(band lane.Band) error {
+		read, err := t.readBand(ctx, band)
+		if err != nil {
+			return err
+		}
+		for _, share := range shares[band] {
+			tail := t.tails[share]
+			tail.checkpoint, tail.entries = read.Lane(share.Lane)
+			err = cmp.Or(err, read.Damaged[share.Lane.InBand()])
 		}
 		return err
 	})
+}
+
+func (t *tableLook) readBand(ctx context.Context, band lane.Band) (read *lane.BandLog, err error) {
+	for range maxLaneReads {
+		read, err = t.log.ReadBand(ctx, band)
+		if !inspect.Unreachable(err) || errors.Is(err, context.DeadlineExceeded) {
+			break
+		}
+	}
+	return read, err
 }
 
 // completeTails completes the tails with the entries that have left the catalog.

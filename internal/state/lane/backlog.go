@@ -74,6 +74,11 @@ func (b Backlog) Bytes() int64 {
 			events += e.End(allSlots) - e.Begin(allSlots)
 		}
 	}
+	if b.First.Filled() == 0 && b.Last.Filled() == 0 {
+		// Both ends are other lanes', so there is nothing to go by.
+		const usualEventBytes, largeBlockBytes = 1 << 10, 1 << 20
+		return min(b.Offsets(), b.Entries()*largeBlockBytes/usualEventBytes) * usualEventBytes
+	}
 	// A hole, or one large event among small ones, would make the first guess far too large.
 	const mostBlocks = 4 // of the two ends' size, for each entry
 	byEvents := float64(b.Offsets()) * float64(bytes) / float64(max(events, 1))

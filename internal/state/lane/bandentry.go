@@ -85,13 +85,6 @@ func (e *BandEntry) Claim(era uint64, segmentName string, nowMs int64, entries [
 	return claim, claim.add(entries)
 }
 
-// Repair returns the entry after previous that holds entries without blocks, such as those of
-// State.Skip. It ends the term. No trailer has it, so a restore knows its holes only from an image.
-func (b Band) Repair(previous *BandEntry, nowMs int64, entries ...*Entry) (*BandEntry, error) {
-	e := b.next(previous, KindRepair, nowMs)
-	return e, e.add(entries)
-}
-
 // next returns the entry after previous, which may be nil. It adds nothing, and begins a term that is nobody's.
 func (b Band) next(previous *BandEntry, kind Kind, nowMs int64) *BandEntry {
 	if previous == nil {

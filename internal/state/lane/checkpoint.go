@@ -1,10 +1,8 @@
 package lane
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -292,11 +290,6 @@ func idAbove(ids []record.ProducerID) record.ProducerID {
 		return 1
 	}
 	return min(ids[len(ids)-1], math.MaxInt64-1) + 1
-}
-
-// Stage is gone: use StageBand.
-func (Log) Stage(context.Context, *Image, []*Entry, *Folded, func() string) (*Checkpoint, catalog.Txn, error) {
-	return nil, catalog.Txn{}, errors.ErrUnsupported
 }
 
 func (u *upload) spill(entries []*Entry) (spill Spill) {

@@ -9,7 +9,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 var entryFormat = envelope.Format{Tag: "EN", Version: 3, Oldest: 1}
@@ -20,7 +19,7 @@ const (
 	fingerprintSection = 2 // from version 3
 )
 
-// An Entry is one commit to a lane. See docs/formats/entry.md.
+// An Entry is one commit to a band, as one lane sees it. Spills store it by itself. See docs/formats/entry.md.
 type Entry struct {
 	Lane     ID
 	Position Position
@@ -234,24 +233,4 @@ func DecodeEntry(data []byte) (*Entry, error) {
 	}
 	e.readSections(r)
 	return e, r.Close()
-}
-
-// DecodeEntries decodes catalog items, and checks each against its key.
-func DecodeEntries(items []catalog.Item) ([]*Entry, error) {
-	entries := make([]*Entry, len(items))
-	for i, item := range items {
-		id, position, err := ParseEntryKey(item.Key)
-		if err != nil {
-			return nil, err
-		}
-		e, err := DecodeEntry(item.Value)
-		if err == nil && (e.Lane != id || e.Position != position) {
-			err = fmt.Errorf("%w: it holds entry %d of lane %d", envelope.ErrCorrupt, e.Position, e.Lane)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("catalog key %s: %w", item.Key, err)
-		}
-		entries[i] = e
-	}
-	return entries, nil
 }

@@ -42,6 +42,15 @@ func (s *State) Skip(lengths [Slots]record.Offset, cause hole.Cause, nowMs int64
 	return e.AsHole(cause)
 }
 
+// Hole returns the band's entry after previous, which may be nil, that does what State.Skip does for the lane.
+// It ends the term. No trailer has it, so a restore knows it only from an image.
+func (id ID) Hole(previous *BandEntry, lengths [Slots]record.Offset, cause hole.Cause, nowMs int64) *BandEntry {
+	e := id.Band().next(previous, KindRepair, nowMs)
+	before := State{Lane: id, Ends: e.Ends(id)}
+	e.set(before.Skip(lengths, cause, e.TimeMs))
+	return e
+}
+
 // Skip leaves a hole of any length at the end of each slot.
 // Retention counts the hole's age from nowMs.
 func (r *Rebuild) Skip(lengths [Slots]record.Offset, cause hole.Cause, nowMs int64) {

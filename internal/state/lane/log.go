@@ -85,10 +85,13 @@ func (l Log) Read(ctx context.Context, id ID) (*Checkpoint, []*Entry, error) {
 	return c, entries, b.Damaged[id.InBand()]
 }
 
-// ReadUntouched is gone: see BandEntry.Revision.
-func (l Log) ReadUntouched(ctx context.Context, id ID, _ catalog.Revision) (*Checkpoint, []*Entry, SlotSet, error) {
-	c, entries, err := l.Read(ctx, id)
-	return c, entries, 0, err
+// ReadNewest returns a band's newest entry, or nil if it has none.
+func (l Log) ReadNewest(ctx context.Context, band Band) (*BandEntry, error) {
+	view, err := l.Catalog.Read(ctx, catalog.Latest, band.NewestEntry())
+	if err != nil || len(view.Ranges[0]) == 0 {
+		return nil, err
+	}
+	return DecodeBandItem(view.First(0))
 }
 
 // ReadCheckpoint returns a lane's checkpoint.

@@ -183,6 +183,9 @@ func (m *Mend) Stage(ctx context.Context, store objstore.Store, name string) err
 	return u.put(ctx, store)
 }
 
+// Appends reports whether Txn adds an entry to the band.
+func (m *Mend) Appends() bool { return m.fences }
+
 // Txn returns the transaction that installs what was staged. The caller adds the guard for its name.
 // The band's other lanes may be busy, so after a conflict call it again. It fails with
 // catalog.ErrConflict once this lane has changed.

@@ -128,11 +128,6 @@ func (r *Rebuild) head() (head Position) {
 	return head
 }
 
-// Stage is gone: use StageRebuilt.
-func (r *Rebuild) Stage(ctx context.Context, store objstore.Store, name string) ([]catalog.Op, error) {
-	return StageRebuilt(ctx, store, name, r.Lane.Band(), []*Rebuild{r})
-}
-
 // StageRebuilt uploads the checkpoints of a band's lanes, with their tails in spills, and returns
 // the writes that install them. The one entry in the catalog has no events. It comes after all
 // that any table has, and tells where the partitions end. A lane that is left out has no offsets.

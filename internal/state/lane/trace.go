@@ -82,12 +82,6 @@ func (l Log) ReadTrail(ctx context.Context, id ID, at Extent) (previous Extent, 
 	return previous, entries, nil
 }
 
-// ReadTrimmed is gone: use ReadTrail.
-func (l Log) ReadTrimmed(ctx context.Context, object string) (string, []*Entry, error) {
-	previous, entries, err := l.ReadTrail(ctx, 0, Extent{Object: object})
-	return previous.Object, entries, err
-}
-
 // A tracer goes through a lane's entries from the newest back, and leaves none out.
 type tracer struct {
 	open    map[record.ProducerID][]*openTrace

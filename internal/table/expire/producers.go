@@ -67,6 +67,10 @@ func (p Producers) Forget(ctx context.Context, past time.Time) error {
 }
 
 func (p Producers) rest(ctx context.Context, topics *topic.Set, band lane.Band, past time.Time) error {
+	era, err := p.Cluster.Era(ctx)
+	if err != nil {
+		return err
+	}
 	read, err := lane.Log{Catalog: p.Catalog}.ReadBand(ctx, band)
 	if err != nil {
 		return err
@@ -80,8 +84,9 @@ func (p Producers) rest(ctx context.Context, topics *topic.Set, band lane.Band, 
 		return nil
 	}
 	txn.If = append(txn.If, topics.Guard())
-	if _, err := p.Cluster.Commit(ctx, cluster.NoObjects, txn); !errors.Is(err, catalog.ErrConflict) {
-		return err
+	_, err = p.Cluster.CommitIn(ctx, era, cluster.NoObjects, txn)
+	if errors.Is(err, catalog.ErrConflict) || errors.Is(err, cluster.ErrEraOver) {
+		return nil
 	}
-	return nil
+	return err
 }

@@ -237,7 +237,7 @@ func (s *Sweeper) deadLaneDrops(ctx context.Context, topics *topic.Set) (drops [
 		for i, run := range runs {
 			end := min(firsts[i]+lanesPerProbe, run.End)
 			for id := firsts[i]; id < end; id++ {
-				drops = append(drops, id.Drop()...)
+				drops = append(drops, run.Drop(id)...)
 			}
 			if end < run.End {
 				rest = append(rest, lane.IDs{First: end, End: run.End})

@@ -51,29 +51,16 @@ func Open(ctx context.Context, c *cluster.Cluster, cat catalog.Reader, store obj
 // announce of the first, before any reader can see the hole.
 func (m *Maker) Skip(ctx context.Context, partition int32, n record.Offset, announce func(first record.Offset)) error {
 	id, slot := m.Topic.Place(partition)
-	newest := id.Newest()
-	newest.KeysOnly = false
-	view, err := m.catalog.Read(ctx, catalog.Latest, newest)
+	newest, err := lane.Log{Catalog: m.catalog}.ReadNewest(ctx, id.Band())
 	if err != nil {
 		return err
-	}
-	entries, err := lane.DecodeEntries(view.Ranges[0])
-	if err != nil {
-		return err
-	}
-	state := lane.NewState(id)
-	for _, e := range entries {
-		state.Head, state.TimeMs = e.Position, e.TimeMs
-		for slot, run := range e.Runs {
-			state.Ends[slot] = run.End
-		}
 	}
 	var lengths [lane.Slots]record.Offset
 	lengths[slot] = n
-	e := state.Skip(lengths, hole.LostCatalog, time.Now().UnixMilli())
+	e := id.Hole(newest, lengths, hole.LostCatalog, time.Now().UnixMilli())
 
-	announce(state.Ends[slot])
-	step := id.Append(state.Head, [][]byte{e.Encode()})
+	announce(e.Lane(id).Runs[slot].First)
+	step := e.Band.Append(e.Position-1, [][]byte{e.Encode()})
 	_, err = m.cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{If: step.If, Then: step.Then})
 	if errors.Is(err, catalog.ErrConflict) {
 		return ErrLaneMoved

@@ -11,11 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -51,7 +49,8 @@ type World struct {
 	t     testing.TB
 	ctx   context.Context
 	log   lane.Log
-	lanes map[lane.ID]*lane.State
+	terms map[lane.Band]*term
+	lanes map[lane.ID]*lane.State // as of their last checkpoints
 }
 
 // New returns a World with no topics.
@@ -64,18 +63,13 @@ func New(t testing.TB, grace time.Duration) *World {
 // MoveTo makes the World forget all that it knows, and join cat.
 func (w *World) MoveTo(cat *catalog.Memory) {
 	w.Catalog, w.lanes = cat, map[lane.ID]*lane.State{}
+	w.terms = map[lane.Band]*term{}
 	w.log = lane.Log{Catalog: w.Catalog, Store: w.Store}
 	var err error
 	w.Cluster, err = cluster.Join(w.ctx, w.Catalog, w.Store)
 	w.Must(err)
 	w.Topics, err = topic.Open(w.ctx, w.Catalog, w.Cluster, w.Logger)
 	w.Must(err)
-	for id := range w.Topics.Current().Lanes() {
-		checkpoint, entries, err := w.log.Read(w.ctx, id)
-		w.Must(err)
-		w.lanes[id], err = w.log.Restore(w.ctx, id, checkpoint, entries)
-		w.Must(err)
-	}
 }
 
 // Must fails the test on an error.
@@ -102,92 +96,6 @@ func (w *World) Pass(generations int) {
 		w.Must(err)
 	}
 	w.Must(w.Cluster.Sync(w.ctx))
-}
-
-// Produce adds one event to each partition of the topics, and returns the segment.
-func (w *World) Produce(topics ...*topic.Topic) string {
-	w.t.Helper()
-	name, commit := w.Upload(topics...)
-	w.Must(commit())
-	return name
-}
-
-// Upload does the first half of Produce, and returns the second.
-func (w *World) Upload(topics ...*topic.Topic) (name string, commit func() error) {
-	slots := map[lane.ID]lane.SlotSet{}
-	for _, t := range topics {
-		for _, share := range t.Shares() {
-			slots[share.Lane] |= share.Slots()
-		}
-	}
-	generation := w.Cluster.Generation()
-	name = segment.Folder + w.Cluster.NewName()
-	var data []byte
-	offers := map[lane.ID]lane.Offer{}
-	for id, filled := range slots {
-		block, offer := segment.Block{Lane: uint32(id)}, lane.Offer{}
-		for slot := range lane.Slot(lane.Slots) {
-			if filled.Has(slot) {
-				b := record.NewBuilder(block.Data, 0)
-				b.Add(&record.Record{Timestamp: 1, Value: append([]byte(cmp.Or(w.Value, name)), make([]byte, w.Padding)...), Headers: w.Headers})
-				block.Data = b.Finish()
-				offer.Batches = append(offer.Batches, lane.Batch{Producer: record.NoProducer, MaxTimestamp: 1, Count: 1, Slot: slot})
-			}
-			block.Ends = append(block.Ends, len(block.Data))
-		}
-		start := len(data)
-		data = segment.Append(data, &block, segment.Plain)
-		offer.Block, offer.BlockBytes = segment.Ref{Segment: name, Offset: int64(start), Length: int64(len(data) - start)}, len(block.Data)
-		offers[id] = offer
-	}
-	w.Must(w.Store.Put(w.ctx, name, data))
-	return name, func() error {
-		txn, entries := catalog.Txn{}, []*lane.Entry{}
-		for id, offer := range offers {
-			if w.lanes[id] == nil {
-				w.lanes[id] = lane.NewState(id)
-			}
-			next, _ := w.lanes[id].Sequence([]lane.Offer{offer}, nil, time.Now().UnixMilli())
-			txn.Parts, entries = append(txn.Parts, id.Append(w.lanes[id].Head, [][]byte{next[0].Encode()})), append(entries, next[0])
-		}
-		if _, err := w.Cluster.Commit(w.ctx, generation, txn); err != nil {
-			return err
-		}
-		for _, e := range entries {
-			w.Must(w.lanes[e.Lane].Apply(e))
-		}
-		return nil
-	}
-}
-
-// Skip leaves a hole of n offsets at the end of each of a topic's partitions.
-func (w *World) Skip(t *topic.Topic, n record.Offset, cause hole.Cause) {
-	for _, share := range t.Shares() {
-		var lengths [lane.Slots]record.Offset
-		for _, slot := range share.Partitions() {
-			lengths[slot] = n
-		}
-		if w.lanes[share.Lane] == nil {
-			w.lanes[share.Lane] = lane.NewState(share.Lane)
-		}
-		state := w.lanes[share.Lane]
-		e := state.Skip(lengths, cause, time.Now().UnixMilli())
-		_, err := w.Cluster.Commit(w.ctx, cluster.NoObjects, catalog.Txn{Parts: []catalog.Part{share.Lane.Append(state.Head, [][]byte{e.Encode()})}})
-		w.Must(err)
-		w.Must(state.Apply(e))
-	}
-}
-
-// Checkpoint writes one for a lane as if nothing were folded. So the entries
-// before the previous checkpoint leave the catalog for a spill.
-func (w *World) Checkpoint(id lane.ID) *lane.Checkpoint {
-	base, entries, err := w.log.Read(w.ctx, id)
-	w.Must(err)
-	next, txn, err := w.log.Stage(w.ctx, w.lanes[id].Image(base), entries, new(lane.Folded), w.Cluster.NewName)
-	w.Must(err)
-	_, err = w.Catalog.Commit(w.ctx, txn)
-	w.Must(err)
-	return next
 }
 
 // Table reads what the catalog has of a topic's table.

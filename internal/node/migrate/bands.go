@@ -1,0 +1,81 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// maxParallelBands bounds the bands in memory. Each has at most 16 MiB of entries.
+const maxParallelBands = 16
+
+// joinLanes gives each band one commit order in the place of its lanes' own. A band is one
+// transaction, which deletes its lanes' entries. So those that are left say what is still to do.
+func (m *migration) joinLanes(ctx context.Context) error {
+	work, ctx := errgroup.WithContext(objstore.Foreground(ctx))
+	work.SetLimit(maxParallelBands)
+	rest := catalog.Prefix(lane.EntryPrefix)
+	for {
+		band, found, err := m.firstUnjoined(ctx, rest)
+		if !found {
+			return errors.Join(work.Wait(), err)
+		}
+		work.Go(func() error { return m.joinBand(ctx, band) })
+		rest.Start = band.LaneEntries().End
+	}
+}
+
+// firstUnjoined returns the band of the first lane's entry among some keys.
+func (m *migration) firstUnjoined(ctx context.Context, keys catalog.Range) (_ lane.Band, found bool, _ error) {
+	keys.Limit = 1
+	keys.KeysOnly = true
+	view, err := m.Cluster.Catalog().Read(ctx, catalog.Latest, keys)
+	if err != nil || len(view.Ranges[0]) == 0 {
+		return 0, false, err
+	}
+	id, _, err := lane.ParseEntryKey(view.First(0).Key)
+	return id.Band(), err == nil, err
+}
+
+func (m *migration) joinBand(ctx context.Context, band lane.Band) error {
+	topics := m.topics.Current()
+	log := lane.Log{Catalog: m.Cluster.Catalog(), Store: m.Store}
+	folded, err := index.ReadBandFolded(ctx, log.Catalog, topics, band)
+	if err != nil {
+		return err
+	}
+	var lanes [lane.BandLanes]lane.Staged
+	for i, id := range band.Lanes() {
+		lanes[i] = lane.Staged{Folded: folded[i], Dead: topics.Dead(id)}
+	}
+	// The earlier release's compactors have moved the horizon since this command joined.
+	if err := m.Cluster.Sync(ctx); err != nil {
+		return err
+	}
+	generation := m.Cluster.Generation()
+	txn, err := log.StageUpgrade(ctx, band, &lanes, m.Cluster.NewName())
+	if damage.Is(err) {
+		return fmt.Errorf("no repair mends this; restore the catalog from the backup that the upgrade took (see docs/operate/recovery.md): %w", err)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = m.Cluster.Commit(ctx, generation, txn)
+	if !errors.Is(err, catalog.ErrConflict) {
+		return err
+	}
+	// Another `tarn upgrade` may have been first.
+	_, left, readErr := m.firstUnjoined(ctx, band.LaneEntries())
+	if left {
+		return err
+	}
+	return readErr
+}
