@@ -210,11 +210,11 @@ func (b *builder) readTrimmed(ctx context.Context, l *laneTail) error {
 	if complete >= checkpoint.Position {
 		return nil
 	}
-	for object := checkpoint.Trimmed; object != ""; {
-		var previous string
+	for at := checkpoint.Trail(); at.Object != ""; {
+		var previous lane.Extent
 		var entries []*lane.Entry
 		err := backup.Insist(ctx, func() (err error) {
-			previous, entries, err = lane.Log{Store: b.store}.ReadTrimmed(ctx, object)
+			previous, entries, err = lane.Log{Store: b.store}.ReadTrail(ctx, l.Lane, at)
 			return err
 		})
 		if damage.Is(err) {
@@ -228,7 +228,7 @@ func (b *builder) readTrimmed(ctx context.Context, l *laneTail) error {
 		if len(entries) == 0 || entries[0].Position <= complete+1 {
 			break
 		}
-		object = previous
+		at = previous
 	}
 	return nil
 }
