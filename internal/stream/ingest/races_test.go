@@ -33,22 +33,11 @@ func twoBrokers(t *testing.T, test func(t *testing.T, r *rig, a, b *broker, orde
 	})
 }
 
-func hasClaim(txn catalog.Txn) bool {
-	for _, part := range txn.Parts {
-		for _, op := range part.Then {
-			if e, err := lane.DecodeBandEntry(op.Value); err == nil && e.Kind == lane.KindClaim {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// onFirstAppend replaces the first commit that adds events.
+// onFirstAppend replaces the next commit that adds an entry, other than the band's first opener.
 func (b *broker) onFirstAppend(instead func(send) (catalog.Result, error)) {
 	var used atomic.Bool
 	b.catalog.SetHook(func(_ context.Context, txn catalog.Txn, do send) (catalog.Result, error) {
-		if hasClaim(txn) && !used.Swap(true) {
+		if txn.Writes(lane.Band(0).After(1)) && !used.Swap(true) {
 			return instead(do)
 		}
 		return do()
