@@ -137,6 +137,9 @@ func (p *pace) due(b backlog) time.Time {
 		gap = p.shortest
 	case b.full:
 		gap = soonest
+	case b.idle && p.interval >= p.longest:
+		// A trickle has spent the savings. Its first event waits for company as long as any may.
+		gap = b.since.Sub(p.last) + p.longest
 	}
 	due := p.last.Add(max(gap, p.catalog.gap()))
 	if burstEnds := b.since.Add(burstTime); due.Before(burstEnds) {

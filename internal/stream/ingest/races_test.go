@@ -99,20 +99,30 @@ func TestACommitThatLandsLateChangesNothing(t *testing.T) {
 	})
 }
 
+// The entry leaves the catalog before its commit is confirmed.
 func TestADoubtThatCannotBeSettledIsATimeout(t *testing.T) {
-	twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
-		a.onFirstAppend(func(do send) (catalog.Result, error) {
-			must(do())
-			for i := range int32(10) { // until the entry has been trimmed
-				b.produce(event(orders, 0, 5, i))
-			}
-			return catalog.Result{}, catalog.ErrUnknown
+	for name, want := range map[string]ingest.Batch{"the store has the entry": {}, "it is lost": {Offset: -1, Err: ingest.ErrUnknown}} {
+		t.Run(name, func(t *testing.T) {
+			twoBrokers(t, func(t *testing.T, r *rig, a, b *broker, orders *topic.Topic) {
+				a.onFirstAppend(func(do send) (catalog.Result, error) {
+					must(do())
+					for i := range int32(10) { // until the entry has been trimmed
+						b.produce(event(orders, 0, 5, i))
+					}
+					if want.Err != nil {
+						time.Sleep(time.Second)
+						r.loseTrimmedEntries(orders)
+						b.stop() // it remembers the entry
+					}
+					return catalog.Result{}, catalog.ErrUnknown
+				})
+				expect(t, a.produce(event(orders, 0, record.NoProducer, 0)), want.Offset, want.Err)
+				if end := a.end(orders, 0); end != 11 {
+					t.Errorf("the log ends at %d", end)
+				}
+			})
 		})
-		expect(t, a.produce(event(orders, 0, record.NoProducer, 0)), -1, ingest.ErrUnknown)
-		if end := a.end(orders, 0); end != 11 {
-			t.Errorf("the log ends at %d", end)
-		}
-	})
+	}
 }
 
 func TestABrokerStalledAcrossASweepCannotCommit(t *testing.T) {
@@ -142,6 +152,7 @@ func TestEventsForADeletedTopicAreNotAcknowledged(t *testing.T) {
 
 func TestASlowUploadKeepsItsPlaceAndAFailedOneIsNeverNamed(t *testing.T) {
 	twoBrokers(t, func(t *testing.T, _ *rig, a, _ *broker, orders *topic.Topic) {
+		a.produce(event(a.create("neighbour", 1), 0, 1, 0)) // so that no PUT is of a late claim
 		var puts atomic.Int32
 		a.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
 			if strings.HasPrefix(c.Name, segment.Folder) {
@@ -191,10 +202,8 @@ func TestOnlyATopicWhoseTableIsFarBehindIsRefused(t *testing.T) {
 func TestAMissingSegmentIsALoudErrorAndNeverAGap(t *testing.T) {
 	twoBrokers(t, func(t *testing.T, r *rig, a, b *broker, orders *topic.Topic) {
 		a.produce(event(orders, 0, 1, 0))
-		var lost string
-		for object := range r.store.List(t.Context(), segment.Folder) {
-			lost = object.Name
-		}
+		entries := must(lane.Log{Catalog: r.catalog}.ReadBand(t.Context(), 0)).Entries
+		lost := entries[len(entries)-1].Object()
 		a.produce(event(orders, 0, 1, 1))
 		must(0, r.store.Delete(t.Context(), lost))
 

@@ -7,20 +7,21 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
-// flippingStore changes a bit of what it is given, once, before it stores it.
+// flippingStore changes a bit of the blocks that it is given, once, before it stores it.
 type flippingStore struct {
 	objstore.Store
 	armed *bool
 }
 
 func (s flippingStore) Put(ctx context.Context, name string, data []byte) error {
-	if *s.armed {
+	if segment.TrailerSize(data) < int64(len(data)) && *s.armed {
 		*s.armed = false
-		data[len(data)/2] ^= 1
+		data[(int64(len(data))-segment.TrailerSize(data))/2] ^= 1
 	}
 	return s.Store.Put(ctx, name, data)
 }

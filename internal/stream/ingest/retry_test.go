@@ -336,8 +336,8 @@ func TestAnOldRetryThatLiesInAHoleIsNotGivenTheOffsetOfItsTwin(t *testing.T) {
 		id, slot := pings.Place(0)
 		var lost [lane.Slots]record.Offset
 		lost[slot] = 1
-		skip := lane.NewState(id).Skip(lost, hole.Last, time.Now().UnixMilli())
-		must(r.catalog.Commit(t.Context(), catalog.Txn{Parts: []catalog.Part{id.Append(0, [][]byte{skip.Encode()})}}))
+		repair := id.Hole(nil, lost, hole.Last, time.Now().UnixMilli())
+		must(r.catalog.Commit(t.Context(), catalog.Txn{Parts: []catalog.Part{id.Band().Append(0, [][]byte{repair.Encode()})}}))
 
 		anothers := batchOf(pings, 0, said("ping", 1))
 		anothers.Producer = 2

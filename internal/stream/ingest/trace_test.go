@@ -38,6 +38,17 @@ func trimAnnsFirstBatches(r *rig) (*topic.Topic, *lane.Checkpoint) {
 	return orders, checkpoint
 }
 
+// loseTrimmedEntries wipes those of a topic's band. Their object holds the producers too.
+func (r *rig) loseTrimmedEntries(of *topic.Topic) {
+	ctx := r.t.Context()
+	id, _ := of.Place(0)
+	trail := must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(ctx, id)).Trail()
+	object := must(r.store.Get(ctx, trail.Object, objstore.Whole))
+	clear(object[trail.Range.Offset:][:trail.Range.Length])
+	must(0, r.store.Delete(ctx, trail.Object))
+	must(0, r.store.Put(ctx, trail.Object, object))
+}
+
 func TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
@@ -46,7 +57,7 @@ func TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead(t *testing.T) {
 
 		b := r.start(2, nil)
 		b.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
-			if c.Name == checkpoint.Trimmed {
+			if c.Name == checkpoint.Trimmed && c.Range == checkpoint.TrimmedRange {
 				return objstore.ErrInjected
 			}
 			return do()
@@ -76,8 +87,8 @@ func TestARetryGetsItsOffsetThoughItsUsersRightsHaveChanged(t *testing.T) {
 func TestAnOldRetryWhoseEntriesAreLostIsSearchedForIfItsUserMayRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		orders, checkpoint := trimAnnsFirstBatches(r)
-		must(0, r.store.Delete(t.Context(), checkpoint.Trimmed))
+		orders, _ := trimAnnsFirstBatches(r)
+		r.loseTrimmedEntries(orders)
 
 		b, retry := r.start(2, nil), anns(orders, 1)
 		expect(t, b.produce(retry), -1, ingest.ErrUnknown)
@@ -113,8 +124,7 @@ func TestASearchGivesNoOffsetIfATwinCouldBeTheOriginal(t *testing.T) {
 			expect(t, first.produce(event(pings, 0, 1, sequence)), record.Offset(1+sequence), nil)
 		}
 		first.stop()
-		id, _ := pings.Place(0)
-		must(0, r.store.Delete(t.Context(), must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Trimmed))
+		r.loseTrimmedEntries(pings)
 
 		expect(t, r.start(2, nil).produce(sent), -1, ingest.ErrUnknown)
 		stream := new(startsLater)
@@ -141,8 +151,7 @@ func searchAmongBallast(t *testing.T, small ...int32) ingest.Batch {
 		expect(t, first.produce(batchOf(replay, sequence, sent)), record.Offset(sequence), nil)
 	}
 	first.stop()
-	id, _ := replay.Place(0)
-	must(0, r.store.Delete(t.Context(), must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Trimmed))
+	r.loseTrimmedEntries(replay)
 	return r.start(2, nil).produce(batchOf(replay, retried, said("ping", 1)))
 }
 
