@@ -25,7 +25,7 @@ func TestWithoutCompactorsTheCatalogStaysSmallAndOnlyTopicsThatAreBehindAreRefus
 	refusals := func() float64 { return c.Sum(up.Broker, "tarn_ingest_failed_batches_total", "reason", "backlog") }
 	stop, most := busy.Flow(20), 0
 	harness.Eventually(t, func() error {
-		if most = max(most, len(keys(t, cat, lane.EntryPrefix))); refusals() == 0 {
+		if most = max(most, len(keys(t, cat, lane.BandPrefix))); refusals() == 0 {
 			return errors.New("nothing is refused")
 		}
 		return nil

@@ -57,8 +57,7 @@ func TestCheckNamesWhatWasDamagedAndFails(t *testing.T) {
 
 	// The broker has the newest block in its memory. The store gets another, which
 	// is sound in itself and has the same size.
-	entries, err := lane.DecodeEntries(keys(t, dialCatalog(t, c), lane.EntryPrefix))
-	harness.Must(t, err)
+	entries := blocksOfFirstLane(t, c)
 	ref := entries[len(entries)-1].Block
 	expectNamed(ref.Segment, "a broker serves other bytes", func(whole []byte) error {
 		return store.Put(t.Context(), ref.Segment, forge(t, whole, ref))
@@ -103,4 +102,11 @@ func forge(t *testing.T, data []byte, ref segment.Ref) []byte {
 	}
 	t.Fatal("no change keeps the block's size")
 	return nil
+}
+
+// blocksOfFirstLane returns those of its entries in the catalog that have events.
+func blocksOfFirstLane(t *testing.T, c *harness.Cluster) []*lane.Entry {
+	entries, err := lane.ID(0).EntriesIn(keys(t, dialCatalog(t, c), lane.BandPrefix))
+	harness.Must(t, err)
+	return slices.DeleteFunc(entries, func(e *lane.Entry) bool { return e.Filled() == 0 })
 }

@@ -127,7 +127,7 @@ func TestQuietLaneForgetsItsProducersAfterADay(t *testing.T) {
 		c.SetClock(node.Name, lane.ForgetAfter+time.Minute)
 	}
 	harness.Eventually(t, func() error {
-		if objects, entries := list(t, store, lane.Folder), keys(t, cat, lane.EntryPrefix); len(objects) > 0 || len(entries) != 1 {
+		if objects, entries := list(t, store, lane.Folder), keys(t, cat, lane.BandPrefix); len(objects) > 0 || len(entries) != 1 {
 			return fmt.Errorf("the lane has %d objects and %d entries", len(objects), len(entries))
 		}
 		return nil

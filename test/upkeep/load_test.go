@@ -65,7 +65,7 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 	awaitBucket(t, c, func(r check.Report) bool {
 		return len(list(t, c.Store(), snapshot.Root))+len(list(t, c.Store(), lane.Folder)) == 0
 	})
-	for _, prefix := range []string{index.RootPrefix, index.LayoutPrefix, index.ProposalPrefix, lane.EntryPrefix, lane.CheckpointPrefix} {
+	for _, prefix := range []string{index.RootPrefix, index.LayoutPrefix, index.ProposalPrefix, lane.BandPrefix, lane.CheckpointPrefix} {
 		if left := keys(t, cat, prefix); len(left) > 0 {
 			t.Errorf("the catalog keeps %d keys such as %s", len(left), left[0].Key)
 		}

@@ -92,8 +92,7 @@ func TestALostSegmentIsNamedAndBecomesAHoleOnlyWhenThatIsAccepted(t *testing.T) 
 		_, err := send(patiently(t), producer, value)
 		harness.Must(t, err)
 	}
-	entries, err := lane.DecodeEntries(keys(t, dialCatalog(t, c), lane.EntryPrefix))
-	harness.Must(t, err)
+	entries := blocksOfFirstLane(t, c)
 	lost := entries[1].Block.Segment
 	harness.Must(t, store.Delete(t.Context(), lost))
 	c.Restart("broker-0", "compactor-0")
@@ -113,7 +112,7 @@ func TestALostSegmentIsNamedAndBecomesAHoleOnlyWhenThatIsAccepted(t *testing.T) 
 		t.Fatal(report.Summary())
 	}
 
-	_, err = send(patiently(t), producer, "d")
+	_, err := send(patiently(t), producer, "d")
 	harness.Must(t, err)
 	if got := streamed(c); !slices.Equal(got, []string{"0=a", "2=c", "3=d"}) {
 		t.Errorf("a consumer gets %v", got)

@@ -82,7 +82,7 @@ func (s *scene) write(ops ...catalog.Op) {
 }
 
 func (s *scene) entry(position lane.Position) catalog.Range {
-	return catalog.Key(lane.ID(0).After(position - 1).Start)
+	return catalog.Key(lane.Band(0).Key(position))
 }
 
 // indexPage grows the table until its index no longer fits in the root.
@@ -152,14 +152,17 @@ func TestEachKindOfDamageIsFoundAndNamed(t *testing.T) {
 			s.Commit(s.orders)
 			return s.remove(old)
 		}},
-		{"lost entry", check.Names, func(s *scene) string { s.write(catalog.Delete(s.entry(6))); return "entry 7" }},
-		{"lost lane", check.Names, func(s *scene) string { s.write(lane.ID(0).Drop()...); return index.RootKey(s.orders.ID) }},
-		{"damaged entry", check.Names, func(s *scene) string { s.write(catalog.Put(s.entry(6).Start, []byte("?"))); return s.entry(6).Start }},
+		{"lost entry", check.Names, func(s *scene) string { s.write(catalog.Delete(s.entry(7))); return "entry 8" }},
+		{"lost lane", check.Names, func(s *scene) string {
+			s.write(catalog.Delete(lane.Band(0).After(0)), catalog.Delete(lane.Band(0).Checkpoints()))
+			return index.RootKey(s.orders.ID)
+		}},
+		{"damaged entry", check.Names, func(s *scene) string { s.write(catalog.Put(s.entry(7).Start, []byte("?"))); return s.entry(7).Start }},
 		{"damaged user", check.Names, func(s *scene) string { s.write(catalog.Put("access/user/bob", []byte("?"))); return "access/user/bob" }},
 		{"damaged schema", check.Names, func(s *scene) string { s.write(catalog.Put("schemas/id/1", []byte("?"))); return "schemas/id/1" }},
 		{"lost root", check.Names, func(s *scene) string {
 			s.Commit(s.orders)
-			s.write(lane.ID(0).Drop()[1], catalog.Delete(catalog.Key(index.RootKey(s.orders.ID))))
+			s.write(catalog.Delete(lane.Band(0).Checkpoints()), catalog.Delete(catalog.Key(index.RootKey(s.orders.ID))))
 			return "partition 0 ends at offset 0"
 		}},
 		{"file in the index alone", check.Names, func(s *scene) string { return s.commit(yes, no) }},

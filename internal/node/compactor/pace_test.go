@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -14,11 +15,7 @@ import (
 // checkpoint writes one for a lane as if nothing were folded, so it spills entries.
 func (s *scene) checkpoint(id lane.ID) *lane.Checkpoint {
 	ctx, log := s.t.Context(), lane.Log{Catalog: s.catalog, Store: s.store}
-	base, entries, err := log.Read(ctx, id)
-	s.must(err)
-	next, txn, err := log.Stage(ctx, s.lanes[id].Image(base), entries, new(lane.Folded), s.member.NewName)
-	s.must(err)
-	_, err = s.catalog.Commit(ctx, txn)
+	next, err := lanetest.Checkpoint(ctx, s.catalog, log, id, new([lane.BandLanes]lane.Folded), s.member.NewName)
 	s.must(err)
 	return next
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -36,7 +37,7 @@ type scene struct {
 	grace   time.Duration
 	log     lockedBuffer
 
-	lanes map[lane.ID]*lane.State
+	lanes map[lane.ID]bool               // that have been written
 	sent  map[topic.ID]map[int32][]int64 // each event's commit time
 	audit audit
 
@@ -47,7 +48,7 @@ type scene struct {
 func newScene(t *testing.T, seed uint64) *scene {
 	s := &scene{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.NewMemory(), store: objstore.NewMemory(), grace: time.Hour,
-		lanes: map[lane.ID]*lane.State{}, sent: map[topic.ID]map[int32][]int64{},
+		lanes: map[lane.ID]bool{}, sent: map[topic.ID]map[int32][]int64{},
 		valueOf: valueOf, deleted: map[topic.ID]map[int32]record.Offset{},
 	}
 	var err error
@@ -99,7 +100,7 @@ func (s *scene) send(topics ...*topic.Topic) string {
 		}
 	}
 	name, data := segment.Folder+s.member.NewName(), []byte(nil)
-	var parts []catalog.Part
+	offers := map[lane.ID]lane.Offer{}
 	for _, id := range slices.Sorted(maps.Keys(records)) {
 		block, offer := segment.Block{Lane: uint32(id)}, lane.Offer{Block: segment.Ref{Segment: name, Offset: int64(len(data))}}
 		for slot, rs := range records[id] {
@@ -113,17 +114,12 @@ func (s *scene) send(topics ...*topic.Topic) string {
 		}
 		data = segment.Append(data, &block, segment.MinLZ)
 		offer.Block.Length, offer.BlockBytes = int64(len(data))-offer.Block.Offset, len(block.Data)
-		state := cmp.Or(s.lanes[id], lane.NewState(id))
-		entries, _ := state.Sequence([]lane.Offer{offer}, nil, time.Now().UnixMilli())
-		parts = append(parts, id.Append(state.Head, [][]byte{entries[0].Encode()}))
-		s.must(state.Apply(entries[0]))
-		s.lanes[id] = state
+		offers[id] = offer
+		s.lanes[id] = true
 	}
 	s.must(s.store.Put(ctx, name, data))
-	for parts := range slices.Chunk(parts, 100) {
-		_, err := s.catalog.Commit(ctx, catalog.Txn{Parts: parts})
-		s.must(err)
-	}
+	_, err := lanetest.Commit(ctx, s.catalog, offers)
+	s.must(err)
 	return name
 }
 

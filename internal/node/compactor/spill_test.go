@@ -8,6 +8,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -15,13 +16,9 @@ import (
 func (s *scene) checkpointOf(t *topic.Topic) *lane.Checkpoint {
 	ctx, log := s.t.Context(), lane.Log{Catalog: s.catalog, Store: s.store}
 	id, _ := t.Place(0)
-	base, entries, err := log.Read(ctx, id)
+	folded, err := index.ReadBandFolded(ctx, s.catalog, s.topics.Current(), id.Band())
 	s.must(err)
-	folded, err := index.ReadFolded(ctx, s.catalog, s.topics.Current(), id)
-	s.must(err)
-	next, txn, err := log.Stage(ctx, s.lanes[id].Image(base), entries, &folded, s.member.NewName)
-	s.must(err)
-	_, err = s.catalog.Commit(ctx, txn)
+	next, err := lanetest.Checkpoint(ctx, s.catalog, log, id, folded, s.member.NewName)
 	s.must(err)
 	return next
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -65,6 +66,7 @@ func newScene(t *testing.T, from level.Level) *scene {
 		s.Produce(s.behind)
 		s.Checkpoint(id)
 	}
+	s.Must(lanetest.SplitBands(t.Context(), s.Catalog))
 	s.lowerLevel()
 	return s
 }
@@ -139,14 +141,14 @@ func (s *scene) wantEveryEntryInTheBucket() {
 	ctx := s.t.Context()
 	found := must(backup.Find(ctx, s.Store, s.Cluster.Identity().ID))
 	id, _ := s.behind.Place(0)
-	var newest lane.Position
-	s.Must(found.Entries(ctx, func(e *lane.Entry) {
-		if e.Lane == id {
-			newest = max(newest, e.Position)
-		}
+	var end record.Offset
+	must(found.Entries(ctx, backup.EntryVisitor{
+		OfBand: func(e *lane.BandEntry) { end = max(end, e.Ends(id)[0]) },
+		OfLane: func(*lane.Entry) {},
+		HasAll: func() bool { return false },
 	}))
-	if found.Level != level.Newest || newest != 6 {
-		s.t.Errorf("a restore finds level %d, and entries up to %d", found.Level, newest)
+	if found.Level != level.Newest || end != 6 {
+		s.t.Errorf("a restore finds level %d, and offsets up to %d", found.Level, end)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
@@ -262,7 +263,7 @@ func (s *scene) trim() {
 	_, entries, err := lane.Log{Catalog: s.Catalog}.Read(s.ctx, 0)
 	s.Must(err)
 	s.Checkpoint(0)
-	s.write(catalog.Delete(catalog.Range{Start: lane.ID(0).After(0).Start, End: lane.ID(0).After(entries[len(entries)-2].Position).Start}))
+	s.write(catalog.Delete(catalog.Range{Start: lane.Band(0).Key(0), End: lane.Band(0).Key(entries[len(entries)-1].Position)}))
 }
 
 func (s *scene) deleteRecords(before record.Offset) {
@@ -651,7 +652,8 @@ func TestTheBlocksOfALostSpillAreKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		s.remove(s.spill())
-		block := s.get(s.segments[2])
+		block, _, err := segment.Cut(s.get(s.segments[2]))
+		s.Must(err)
 		s.expectWhole(lostIn(s.repair(acceptLoss)))
 		if !slices.Equal(s.get(repair.Folder+"kept/"+s.segments[2]+".lane-0"), block) {
 			t.Error("another block was kept")

@@ -14,7 +14,7 @@ import (
 
 // A spill that lacked an entry would pass for sound, and nobody would look for that entry again.
 func TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown(t *testing.T) {
-	const first, last = 2, 4 // the positions of the entries that the tables lack
+	const first, last = 3, 5 // the positions of the entries that the tables lack
 	for unknown := lane.Position(0); unknown <= last; unknown++ {
 		synctest.Test(t, func(t *testing.T) {
 			s := newScene(t)
@@ -23,7 +23,7 @@ func TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown(t *testing.T) {
 			s.Checkpoint(0)
 			s.produce(1)
 			if unknown > 0 {
-				keys := catalog.Range{Start: lane.ID(0).After(unknown - 1).Start, End: lane.ID(0).After(unknown).Start}
+				keys := catalog.Key(lane.Band(0).Key(unknown))
 				item := must(s.Catalog.Read(s.ctx, catalog.Latest, keys)).First(0)
 				s.write(catalog.Delete(keys))
 				s.backUp()

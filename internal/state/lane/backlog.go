@@ -74,11 +74,6 @@ func (b Backlog) Bytes() int64 {
 			events += e.End(allSlots) - e.Begin(allSlots)
 		}
 	}
-	if b.First.Filled() == 0 && b.Last.Filled() == 0 {
-		// Both ends are other lanes', so there is nothing to go by.
-		const usualEventBytes, largeBlockBytes = 1 << 10, 1 << 20
-		return min(b.Offsets(), b.Entries()*largeBlockBytes/usualEventBytes) * usualEventBytes
-	}
 	// A hole, or one large event among small ones, would make the first guess far too large.
 	const mostBlocks = 4 // of the two ends' size, for each entry
 	byEvents := float64(b.Offsets()) * float64(bytes) / float64(max(events, 1))
@@ -86,7 +81,7 @@ func (b Backlog) Bytes() int64 {
 }
 
 // Backlogs answers queries as Tails does, with the same condition on their Folded,
-// but reads only two entries for each, and at most one spill. It ignores their limits.
+// but as a rule reads only two entries for each, and at most one spill. It ignores their limits.
 func (l Log) Backlogs(ctx context.Context, at catalog.Revision, queries ...Query) ([]Backlog, error) {
 	reads, readOf := byBand(queries)
 	var ranges []catalog.Range
@@ -104,15 +99,52 @@ func (l Log) Backlogs(ctx context.Context, at catalog.Revision, queries ...Query
 		read.take(view.Ranges[starts[i]], slices.Concat(view.Ranges[starts[i]+1:starts[i+1]]...))
 	}
 	backlogs := make([]Backlog, len(queries))
-	group, ctx := errgroup.WithContext(ctx)
+	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelBacklogs)
 	for i, q := range queries {
 		group.Go(func() (err error) {
-			backlogs[i], err = l.backlog(ctx, q, readOf[q.Lane.Band()])
+			backlogs[i], err = l.backlog(reading, q, readOf[q.Lane.Band()])
 			return err
 		})
 	}
-	return backlogs, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return backlogs, l.findFirstBlocks(ctx, view.Revision, queries, backlogs)
+}
+
+// findFirstBlocks moves First on in each backlog whose two ends have nothing for its lane, and so tell no size.
+func (l Log) findFirstBlocks(ctx context.Context, at catalog.Revision, queries []Query, backlogs []Backlog) error {
+	const firstLimit, growth = 4, 8
+	for limit := firstLimit; ; limit *= growth {
+		var blind []*Backlog
+		var searches []Query
+		for i := range backlogs {
+			if b := &backlogs[i]; b.Offsets() > 0 && b.First.Filled()|b.Last.Filled() == 0 {
+				blind = append(blind, b)
+				searches = append(searches, Query{Lane: queries[i].Lane, Folded: FoldedTo(b.Slots, b.First.Position), Limit: limit, SkipSpills: true})
+			}
+		}
+		if len(blind) == 0 {
+			return nil
+		}
+		tails, err := l.Tails(ctx, at, searches...)
+		if err != nil {
+			return err
+		}
+		more := false
+		for i, tail := range tails {
+			b := blind[i]
+			// If an entry is lost, the backlog must still begin with its offsets.
+			if len(tail.Entries) > 0 && tail.Entries[0].Begin(b.Slots) == b.First.Begin(b.Slots) {
+				b.First = tail.Entries[0]
+			}
+			more = more || tail.More && len(tail.Entries) == 0
+		}
+		if !more {
+			return nil
+		}
+	}
 }
 
 // endKeys returns, in order, the ranges of each query's oldest entry and of the band's newest.

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -41,11 +43,45 @@ func TestStoredFormatsHaveNotChanged(t *testing.T) {
 	r.keepBusy(s, 2*IdleAfter+time.Second)
 	r.send(s, Batch{Producer: 8, Count: 3})
 	c := r.checkpoint(s)
-	golden.Equal(t, "checkpoint.golden", c.encode())
-	golden.Equal(t, "hot-and-spill.golden", must(r.Store.Get(ctx, c.Hot.Object, objstore.Whole)))
-	golden.Equal(t, "cold.golden", must(r.Store.Get(ctx, c.Cold[0].Object, objstore.Whole)))
+	golden.Equal(t, "band-object.golden", must(r.Store.Get(ctx, c.Hot.Object, objstore.Whole)))
+	golden.Equal(t, "band-cold.golden", must(r.Store.Get(ctx, c.Cold[0].Object, objstore.Whole)))
+
+	r.send(s, Batch{Producer: 8, Sequence: 3, Count: 1})
+	c = r.stage(nil)
+	golden.Equal(t, "carried.golden", must(r.Store.Get(ctx, c.Carried[0].Object, c.Carried[0].Range)))
 	c.Hold = Hold{BelowID: 9, UntilMs: 1_700_090_000_000, Object: "checkpoints/lost"}
-	golden.Equal(t, "checkpoint-held.golden", c.encode())
+	// Another compressor may give other bytes.
+	for _, value := range [][]byte{c.encode(), golden.File(t, "checkpoint-3.golden", c.encode())} {
+		back := &Checkpoint{revision: c.revision}
+		if err := back.decode(value); err != nil || !reflect.DeepEqual(back, c) {
+			t.Errorf("got %+v and %v, want %+v", back, err, c)
+		}
+	}
+}
+
+// Each is decoded, and must give the same bytes again.
+func TestCheckpointsOfEarlierLevelsStayReadable(t *testing.T) {
+	stored := func(name string) []byte { return must(os.ReadFile(filepath.Join("testdata", name))) }
+	var c Checkpoint
+	for i, name := range []string{"checkpoint.golden", "checkpoint-held.golden"} {
+		must(0, c.decode(stored(name)))
+		golden.Equal(t, name, checkpointFormat.At(byte(1+i)).Marshal(&c))
+	}
+	log := Log{Store: objstore.NewMemory()}
+	must(0, log.Store.Put(ctx, c.Hot.Object, stored("hot-and-spill.golden")))
+	must(0, log.Store.Put(ctx, c.Cold[0].Object, stored("cold.golden")))
+
+	s := NewState(rigLane)
+	must(0, log.readHot(ctx, &c, s.hot))
+	var u upload
+	u.add(s.encodeHot())
+	u.spill(must(log.ReadSpill(ctx, c.Spills[0])))
+	golden.Equal(t, "hot-and-spill.golden", slices.Concat(u.parts...))
+
+	idle := producers{}
+	must(0, log.readCold(ctx, c.Cold[0], idle))
+	_, cold := encodeColdRun("", idle)
+	golden.Equal(t, "cold.golden", cold)
 }
 
 func fingerprintedEntry() *Entry {
@@ -113,16 +149,25 @@ func FuzzCheckpointObjects(f *testing.F) {
 	s := NewState(rigLane)
 	must(0, s.Apply(sampleEntry()))
 	run, cold := encodeColdRun("", s.hot)
-	_, spill := appendSpill(nil, "", []*Entry{sampleEntry()})
+	var u upload
+	u.spill([]*Entry{sampleEntry()})
+	u.carry(&Checkpoint{}, []*Entry{fingerprintedEntry()})
+	u.addTrimmedBand(must(newRig().ReadBand(ctx, rigBand)), sampleBandEntries())
 	f.Add(must(producersFormat.Open(cold[:run.Index.Offset])))
 	f.Add(must(coldIndexFormat.Open(cold[run.Index.Offset:])))
-	f.Add(must(spillFormat.Open(spill)))
+	f.Add(must(spillFormat.Open(u.parts[0])))
+	f.Add(must(carriedFormat.Open(u.parts[1])))
+	f.Add(must(trimmedBandFormat.Open(u.parts[2])))
+	f.Add(must(checkpointFormat.Open(new(Checkpoint).encode())))
 	f.Add(must(trimmedFormat.Open(encodeTrimmed("earlier", []*Entry{fingerprintedEntry()}))))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_ = decodeProducers(producersFormat.Seal(payload), producers{})
 		_, _ = decodeSpill(spillFormat.Seal(payload))
-		if _, entries, err := decodeTrimmed(trimmedFormat.Seal(payload)); err == nil {
-			(&tracer{next: 1}).goBack(entries)
+		_ = applyCarried(carriedFormat.Seal(payload), producers{})
+		_ = new(Checkpoint).decode(checkpointFormat.Seal(payload))
+		_, _, _ = ID(rigLane).decodeTrail(trimmedBandFormat.Seal(payload))
+		if _, entries, err := decodeTrimmed(trimmedFormat.Seal(payload)); err == nil && len(entries) > 0 {
+			(&tracer{ends: entries[len(entries)-1].ends()}).goBack(entries)
 		}
 		pages, _ := decodeColdIndex(coldIndexFormat.Seal(payload), 1000)
 		for _, page := range pages {

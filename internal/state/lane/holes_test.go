@@ -49,7 +49,7 @@ func TestARebuiltLaneKeepsAHoleOfAnyLengthInItsSpill(t *testing.T) {
 	r.Skip([Slots]record.Offset{1: long, 2: 7}, hole.LostCatalog, 1_800_000_000_000)
 
 	cat, store := catalog.NewMemory(), objstore.NewMemory()
-	must(cat.Commit(ctx, catalog.Txn{Then: must(r.Stage(ctx, store, "name"))}))
+	must(cat.Commit(ctx, catalog.Txn{Then: must(StageRebuilt(ctx, store, "name", rigBand, []*Rebuild{&r}))}))
 	log := Log{Catalog: cat, Store: store}
 	var holes hole.Counts
 	for _, e := range must(log.Tails(ctx, catalog.Latest, Query{Lane: rigLane}))[0].Entries {

@@ -1,32 +1,25 @@
 package lane
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // mend installs a Mend of the lane as it is now, unless edit returns false.
 func (r *rig) mend(edit func(*Mend, *Checkpoint) bool) {
-	c, entries, err := r.Read(ctx, rigLane)
-	m := NewMend(rigLane, must(c, err), entries)
-	if edit(m, c) {
-		must(r.catalog.Commit(ctx, must(m.Stage(ctx, r.Store, r.name()))))
+	band := must(r.ReadBand(ctx, rigBand))
+	m := NewMend(rigLane, band)
+	if edit(m, band.Checkpoints[rigLane]) {
+		must(0, m.Stage(ctx, r.Store, r.name()))
+		r.writeOther(2) // the band does not wait for a repair
+		must(r.catalog.Commit(ctx, must(m.Txn(ctx, r.catalog))))
 	}
-}
-
-// sendOne is rig.send for a lane that may have been fenced, as a broker does it.
-func (r *rig) sendOne(s **State, b Batch) Outcome {
-	_, entries, err := r.Read(ctx, rigLane)
-	for _, e := range must(entries, err) {
-		if e.Position > (*s).Head && (*s).Apply(e) != nil {
-			*s = r.load()
-		}
-	}
-	return r.send(*s, b)
 }
 
 // Whatever part of the producers' state is lost, and whatever brokers still
@@ -40,13 +33,13 @@ func TestLostProducersAreDerivedOrHeldAndNeverMisjudged(t *testing.T) {
 		brokers := []*State{r.load(), r.load()}
 		broker := func(t *rapid.T) **State {
 			s := &brokers[rapid.IntRange(0, 1).Draw(t, "broker")]
-			r.sendOne(s, Batch{Producer: record.NoProducer, Count: 1, Slot: Slots - 1}) // to catch up
+			r.send(*s, Batch{Producer: record.NoProducer, Count: 1, Slot: Slots - 1}) // to catch up
 			return s
 		}
 		lost := false
 		write := func(t *rapid.T) {
 			b := m.draw(t, rapid.SampledFrom([]Slot{0, 1}).Draw(t, "slot"))
-			got := r.sendOne(&brokers[rapid.IntRange(0, 1).Draw(t, "broker")], b)
+			got := r.send(brokers[rapid.IntRange(0, 1).Draw(t, "broker")], b)
 			if got.Err == ErrHeld && lost {
 				held++
 				return
@@ -62,8 +55,12 @@ func TestLostProducersAreDerivedOrHeldAndNeverMisjudged(t *testing.T) {
 			"write": write, "write again": write, "and again": write,
 			"restart":    func(t *rapid.T) { *broker(t) = r.load() },
 			"checkpoint": func(t *rapid.T) { r.checkpoint(*broker(t)) },
-			"fold":       func(*rapid.T) { r.folded = FoldedTo(1<<Slots-1, r.load().Head) },
-			"idle":       func(t *rapid.T) { r.keepBusy(*broker(t), 2*IdleAfter+time.Minute) },
+			"carry": func(*rapid.T) {
+				r.writeOther(1)
+				r.stage(nil)
+			},
+			"fold": func(*rapid.T) { r.folded = FoldedTo(1<<Slots-1, r.load().Head) },
+			"idle": func(t *rapid.T) { r.keepBusy(*broker(t), 2*IdleAfter+time.Minute) },
 			"lose hot": func(*rapid.T) {
 				r.mend(func(m *Mend, c *Checkpoint) bool {
 					switch {
@@ -109,8 +106,8 @@ func TestHoldSparesNewProducersAndEndsAfterADay(t *testing.T) {
 	r.checkpoint(s)
 	r.mend(func(m *Mend, _ *Checkpoint) bool { return !m.DeriveHot() && m.HoldHot(2) == nil })
 
-	expect(t, r.sendOne(&s, Batch{Producer: 1, Count: 1}), -1, ErrHeld)
-	expect(t, r.sendOne(&s, Batch{Producer: 2, Count: 1}), 2, nil)
+	expect(t, r.send(s, Batch{Producer: 1, Count: 1}), -1, ErrHeld)
+	expect(t, r.send(s, Batch{Producer: 2, Count: 1}), 2, nil)
 	r.checkpoint(s)
 	s = r.load()
 	expect(t, r.send(s, Batch{Producer: 1, Sequence: 2, Count: 1}), -1, ErrHeld)
@@ -133,10 +130,28 @@ func TestHoldSparesAProducerThatIsNewerThanTheLostCheckpoint(t *testing.T) {
 	r.mend(func(m *Mend, _ *Checkpoint) bool { return !m.DeriveHot() && m.HoldHot(100) == nil })
 
 	s = r.load()
-	if got := r.sendOne(&s, Batch{Producer: 1, Sequence: 2, Count: 1}); got.Err != ErrHeld {
+	if got := r.send(s, Batch{Producer: 1, Sequence: 2, Count: 1}); got.Err != ErrHeld {
 		t.Errorf("the lost producer got %v", got)
 	}
-	if got := r.sendOne(&s, Batch{Producer: 2, Count: 1}); got.Err != nil {
+	if got := r.send(s, Batch{Producer: 2, Count: 1}); got.Err != nil {
 		t.Errorf("a newer one got %v", got)
+	}
+}
+
+func TestProducersAreNotGivenUpBehindABatchThatCameMeanwhile(t *testing.T) {
+	r := newRig()
+	s := r.load()
+	r.send(s, Batch{Producer: 1, Count: 1})
+	r.checkpoint(s)
+	m := NewMend(rigLane, must(r.ReadBand(ctx, rigBand)))
+	must(0, errors.Join(m.HoldHot(2), m.Stage(ctx, r.Store, r.name())))
+	early := must(m.Txn(ctx, r.catalog))
+
+	r.send(s, Batch{Producer: 1, Sequence: 1, Count: 1})
+	if _, err := r.catalog.Commit(ctx, early); !errors.Is(err, catalog.ErrConflict) {
+		t.Errorf("the transaction from before gave %v", err)
+	}
+	if _, err := m.Txn(ctx, r.catalog); !errors.Is(err, catalog.ErrConflict) {
+		t.Errorf("asking again gave %v", err)
 	}
 }

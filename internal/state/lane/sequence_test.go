@@ -37,7 +37,11 @@ type rig struct {
 	boundsIDs, keepsTrimmed bool // without them, its checkpoints are as the oldest release wrote them
 }
 
-const rigLane = 3
+const (
+	rigBand   = Band(0)
+	rigLane   = 3
+	otherLane = 9
+)
 
 var ctx = context.Background()
 
@@ -48,33 +52,46 @@ func newRig() *rig {
 
 func (r *rig) name() string { r.names++; return fmt.Sprint("object-", r.names) }
 
-func (r *rig) load() *State {
-	c, entries, err := r.Read(ctx, rigLane)
-	return must(r.Restore(ctx, rigLane, must(c, err), entries))
+func (r *rig) load() *State { return r.loadLane(rigLane) }
+
+func (r *rig) loadLane(id ID) *State {
+	c, entries, err := r.Read(ctx, id)
+	return must(r.Restore(ctx, id, must(c, err), entries))
 }
 
-// write does what a broker does. It returns s, or the state that replaced it.
-func (r *rig) write(s *State, offers ...Offer) (*State, []Outcome) {
-	for {
-		recalled := must(r.Recall(ctx, s, s.Forgotten(offers, nil)))
-		entries, outcomes := s.Sequence(offers, recalled, r.nowMs)
-		var encoded [][]byte
-		for _, e := range entries {
-			encoded = append(encoded, e.Encode())
-		}
-		result := must(r.catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{s.Lane.Append(s.Head, encoded)}})).Parts[0]
-		if !result.Applied {
-			if entries = must(DecodeEntries(result.Else)); entries[0].Position != s.Head+1 {
-				s, entries = r.load(), nil
-			}
-		}
-		for _, e := range entries {
-			must(0, s.Apply(e))
-		}
-		if result.Applied {
-			return s, outcomes
+// write does what a sequencer does. It returns s, or the state that replaced it.
+func (r *rig) write(s *State, offers ...Offer) (_ *State, all []Outcome) {
+	for _, o := range offers {
+		s = r.catchUp(s)
+		recalled := must(r.Recall(ctx, s, s.Forgotten([]Offer{o}, nil)))
+		entries, outcomes := s.Sequence([]Offer{o}, recalled, r.nowMs)
+		claim := must(r.newest().Claim(0, o.Block.Segment, r.nowMs, entries))
+		r.append(claim)
+		must(0, s.Apply(r.newest().Lane(s.Lane)))
+		all = append(all, outcomes...)
+	}
+	return s, all
+}
+
+func (r *rig) newest() *BandEntry { return must(r.ReadNewest(ctx, rigBand)) }
+
+func (r *rig) append(e *BandEntry) {
+	step := rigBand.Append(e.Position-1, [][]byte{e.Encode()})
+	must(r.catalog.Commit(ctx, catalog.Txn{If: step.If, Then: step.Then}))
+}
+
+// catchUp opens a term if there is none, and returns s at the newest entry, or the state that replaced it.
+func (r *rig) catchUp(s *State) *State {
+	if newest := r.newest(); newest == nil || newest.Broker == Nobody {
+		r.append(rigBand.Opener(newest, 0, r.nowMs))
+	}
+	missed := must(r.catalog.Read(ctx, catalog.Latest, rigBand.After(s.Head))).Ranges[0]
+	for _, e := range must(DecodeBandEntries(missed)) {
+		if s.Apply(e.Lane(s.Lane)) != nil {
+			return r.loadLane(s.Lane)
 		}
 	}
+	return s
 }
 
 func (r *rig) send(s *State, b Batch) Outcome {
@@ -84,25 +101,42 @@ func (r *rig) send(s *State, b Batch) Outcome {
 }
 
 func (r *rig) checkpoint(s *State) *Checkpoint {
-	base, entries, err := r.Read(ctx, rigLane)
-	if s.Adopt(must(base, err)); s.Head <= base.Position {
+	base := must(r.ReadCheckpoint(ctx, rigLane))
+	if s.Adopt(base); s.Head <= base.Position {
 		return base
 	}
 	image := s.Image(base)
 	if !r.boundsIDs {
 		image.next.HotBelowID = 0
 	}
-	next, txn, err := r.Stage(ctx, image, entries, &r.folded, r.name)
-	must(0, err)
+	next := r.stage(image)
 	if !r.keepsTrimmed && next.Trimmed != base.Trimmed {
-		must(0, r.Store.Delete(ctx, next.Trimmed))
-		r.names--
-		next.Trimmed = base.Trimmed
-		txn.Then[0] = catalog.Put(s.Lane.checkpointKey(), next.encode())
+		next.setTrail(base.Trail())
+		must(r.catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{s.Lane.putCheckpoint(next)}}))
 	}
-	must(r.catalog.Commit(ctx, txn))
 	s.Adopt(next)
 	return next
+}
+
+// stage checkpoints the band. Its other lanes are all folded, and have no image.
+func (r *rig) stage(image *Image) *Checkpoint {
+	var lanes [BandLanes]Staged
+	for i := range lanes {
+		lanes[i].Folded = FoldedTo(0, 0)
+	}
+	lanes[rigLane] = Staged{Image: image, Folded: r.folded}
+	next, txn, err := r.StageBand(ctx, must(r.ReadBand(ctx, rigBand)), &lanes, r.name)
+	must(r.catalog.Commit(ctx, must(txn, err)))
+	return next[rigLane]
+}
+
+// writeOther adds entries that are empty for the rig's lane, a second apart.
+func (r *rig) writeOther(entries int) {
+	s := r.loadLane(otherLane)
+	for range entries {
+		r.nowMs += 1000
+		r.send(s, Batch{Producer: record.NoProducer, Count: 1})
+	}
 }
 
 // keepBusy passes time with a commit every second.
@@ -220,6 +254,11 @@ func TestAnyBrokersGiveKafkasAnswersAcrossCheckpointsAndIdleness(t *testing.T) {
 			"write": write, "write again": write,
 			"restart":    func(t *rapid.T) { *broker(t) = r.load() },
 			"checkpoint": func(t *rapid.T) { r.checkpoint(*broker(t)) },
+			"carry": func(*rapid.T) {
+				r.writeOther(1)
+				r.stage(nil)
+			},
+			"other lane": func(t *rapid.T) { r.writeOther(rapid.SampledFrom([]int{1, 400}).Draw(t, "entries")) },
 			"clock":      func(t *rapid.T) { r.nowMs += rapid.Int64Range(-60_000, 60_000).Draw(t, "ms") },
 			"idle": func(t *rapid.T) {
 				r.keepBusy(*broker(t), rapid.SampledFrom([]time.Duration{IdleAfter / 2, 2*IdleAfter + time.Minute}).Draw(t, "for"))
@@ -265,13 +304,12 @@ func TestSequenceNumbersWrapToZero(t *testing.T) {
 func TestAStalledWriterCannotRecreateATrimmedEntry(t *testing.T) {
 	r := newRig()
 	r.folded = FoldedTo(0, 0)
-	stalled, other := r.load(), r.load()
-	entries, _ := stalled.Sequence([]Offer{{Batches: []Batch{{Producer: 1, Count: 1}}}}, nil, r.nowMs)
-	part := stalled.Lane.Append(stalled.Head, [][]byte{entries[0].Encode()})
+	other := r.load()
+	part := rigBand.Append(0, [][]byte{rigBand.Opener(nil, 1, r.nowMs).Encode()})
 
 	r.keepBusy(other, 5*time.Second)
 	r.checkpoint(other)
-	if _, left, _ := r.Read(ctx, rigLane); len(left) != 1 || left[0].Position != 5 {
+	if _, left, _ := r.Read(ctx, rigLane); len(left) != 1 || left[0].Position != 6 {
 		t.Fatalf("%d entries are left, want just the newest", len(left))
 	}
 	if must(r.catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{part}})).Parts[0].Applied {
@@ -348,11 +386,11 @@ func TestSpillsGoOnceTheirOwnSlotsAreFolded(t *testing.T) {
 		t.Errorf("behind: %b", behind)
 	}
 	page := must(r.Tails(ctx, catalog.Latest, Query{Lane: rigLane, Limit: 5}))[0]
-	if !page.More || page.Through != 11 || len(page.Entries) != 11 {
+	if !page.More || page.Through != 12 || len(page.Entries) != 11 {
 		t.Errorf("first page: %d entries through %d, more: %v", len(page.Entries), page.Through, page.More)
 	}
 
-	r.folded[0], r.folded[Slots-1] = 1, s.Head // slot 0's table is idle, and never gets further
+	r.folded[0], r.folded[Slots-1] = 2, s.Head // slot 0's table is idle, and never gets further
 	r.keepBusy(s, time.Second)
 	if c = r.checkpoint(s); len(c.Spills) > 0 {
 		t.Errorf("%d spills are left", len(c.Spills))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -89,9 +88,7 @@ func TestATraceStopsWhereNumbersNeedNotFollowOn(t *testing.T) {
 		},
 		"a hole": func(r *rig, s *State) Batch {
 			r.sendOnes(s, 0, 0, 3)
-			skip := s.Skip([Slots]record.Offset{1}, hole.Last, r.nowMs)
-			must(r.catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{s.Lane.Append(s.Head, [][]byte{skip.Encode()})}}))
-			must(0, s.Apply(skip))
+			r.append(s.Lane.Hole(r.newest(), [Slots]record.Offset{1}, hole.Last, r.nowMs))
 			r.sendOnes(s, 0, 3, 10)
 			return Batch{Producer: 1, Sequence: 2, Count: 1}
 		},

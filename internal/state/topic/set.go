@@ -226,6 +226,21 @@ func (s *Set) DeadRuns() (runs []lane.IDs) {
 	return runs
 }
 
+// CloseUnusedBand returns the transaction that gives up what is left of the last band, if all its topics
+// are deleted. Only a band whose lanes are all Dead can be dropped. closed is good only for DeadRuns.
+func (s *Set) CloseUnusedBand() (closed *Set, _ catalog.Txn, unused bool) {
+	unused = s.free != s.free.nextBand() && len(s.unreadable) == 0 && s.free.nextBand() < scarceCell
+	for _, id := range s.free.Lane().Band().Lanes() {
+		unused = unused && len(s.byLane[id]) == 0
+	}
+	next := *s
+	next.free = s.free.nextBand()
+	return &next, catalog.Txn{
+		If:   []catalog.Cond{catalog.Unchanged(freeKey, s.changed)},
+		Then: []catalog.Op{catalog.Put(freeKey, freeFormat.Marshal(next.free))},
+	}, unused
+}
+
 // Dead reports whether a lane has no topic, and can never get one.
 func (s *Set) Dead(id lane.ID) bool {
 	return id < s.free.Lane() && len(s.byLane[id]) == 0 && len(s.unreadable) == 0

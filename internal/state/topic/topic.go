@@ -61,6 +61,11 @@ func (c Cell) Slot() lane.Slot { return lane.Slot(c % lane.Slots) }
 // roundedUp returns the first cell at or after c that begins a lane.
 func (c Cell) roundedUp() Cell { return (c + lane.Slots - 1) / lane.Slots * lane.Slots }
 
+const bandCells = lane.BandLanes * lane.Slots
+
+// nextBand returns the first cell at or after c that begins a band.
+func (c Cell) nextBand() Cell { return (c + bandCells - 1) / bandCells * bandCells }
+
 // A Span gives consecutive cells to the next Count partitions. A topic has one
 // from its creation, and one more for each time that it grew.
 type Span struct {
@@ -131,6 +136,16 @@ func allocate(free Cell, count int32, mayShare bool) (Span, Cell) {
 		free = free.roundedUp()
 	}
 	return span, free
+}
+
+// allocateInBands is allocate, but partitions that fill a band share none. Whoever reads
+// a lane reads its whole band's entries, so a small topic would pay for a large one's.
+func allocateInBands(free Cell, count int32, mayShare bool) (Span, Cell) {
+	if count < bandCells {
+		return allocate(free, count, mayShare)
+	}
+	span, free := allocate(free.nextBand(), count, false)
+	return span, free.nextBand()
 }
 
 var validName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)

@@ -141,6 +141,10 @@ type laneCursor struct {
 	stuck     lane.Position // the entry that could not be folded, or zero
 	missing   bool          // because its segment was gone
 	reported  bool          // it has failed again, and that was logged
+
+	// The table's slots had so many offsets, in all, after the entry that was counted.
+	offsets int64
+	counted lane.Position
 }
 
 // Run folds a band until ctx ends. It asks wanted before each round, and returns at the first no.

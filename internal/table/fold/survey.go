@@ -108,37 +108,44 @@ func (b *band) due() (tables []*table) {
 	return tables
 }
 
-// awake leaves out the tables that are known to have everything. It makes an
-// idle band cost one small read.
+// awake leaves out the tables that are known to have everything. It makes an idle
+// band cost one small read, and an idle table in a busy band nothing more.
 func (b *band) awake(ctx context.Context, tables []*table) ([]*table, error) {
-	var probes []catalog.Range
-	var owners []*table
-	active := map[*table]bool{}
-	for _, t := range tables {
-		active[t] = slices.ContainsFunc(t.shares, func(s topic.Share) bool { return !b.cursors[place{t.ID, s.Lane}].committed })
-		for i := 0; i < len(t.shares) && !active[t]; i++ {
-			id := t.shares[i].Lane
-			probe := id.Band().After(b.cursors[place{t.ID, id}].scanned)
-			probe.KeysOnly, probe.Limit = true, 1
-			probes = append(probes, probe)
-			owners = append(owners, t)
-		}
+	if len(tables) == 0 {
+		return nil, nil
 	}
-	if len(probes) > 0 {
-		view, err := b.Catalog.Read(ctx, catalog.Latest, probes...)
-		if err != nil {
-			return nil, err
-		}
-		for i, t := range owners {
-			active[t] = active[t] || len(view.Ranges[i]) > 0
-		}
+	newest, err := lane.Log{Catalog: b.Catalog}.ReadNewest(ctx, b.id)
+	if damaged(err) {
+		return tables, nil // the entries before it can still be folded, and the round reports it
+	}
+	if err != nil {
+		return nil, err
 	}
 	return slices.DeleteFunc(tables, func(t *table) bool {
-		if !active[t] {
+		idle := true
+		for _, share := range t.shares {
+			at := place{t.ID, share.Lane}
+			cursor := b.cursors[at]
+			scannedAll := newest == nil || cursor.skipTo(newest.Lane(share.Lane), share.Slots())
+			b.cursors[at] = cursor
+			idle = idle && scannedAll && cursor.committed
+		}
+		if idle {
 			b.pacer.caughtUp(t)
 		}
-		return !active[t]
+		return idle
 	}), nil
+}
+
+// skipTo moves c on to a lane's newest entry if the slots still end where they did, and reports whether c is there.
+func (c *laneCursor) skipTo(newest *lane.Entry, slots lane.SlotSet) bool {
+	offsets := newest.End(slots)
+	if offsets == c.offsets && c.counted <= c.scanned {
+		c.scanned = max(c.scanned, newest.Position)
+	}
+	c.offsets = offsets
+	c.counted = newest.Position
+	return c.scanned >= newest.Position
 }
 
 // A reader is one table's wish for the next entries of one lane.

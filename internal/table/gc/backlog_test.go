@@ -29,10 +29,14 @@ func TestAPassDoesNotHoldTheWholeBacklog(t *testing.T) {
 		for range spillEntries {
 			segments = append(segments, w.Produce(wide))
 		}
-		reads = 0
-		for _, share := range wide.Shares() {
-			reads += int64(len(w.Checkpoint(share.Lane).Spills))
+		for id := lane.ID(0); id < lanes; id += lane.BandLanes {
+			w.Checkpoint(id)
 		}
+	}
+	for _, share := range wide.Shares() {
+		c, err := lane.Log{Catalog: w.Catalog}.ReadCheckpoint(t.Context(), share.Lane)
+		w.Must(err)
+		reads += int64(len(c.Spills))
 	}
 	w.Pass(2)
 

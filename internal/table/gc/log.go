@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -202,6 +203,10 @@ func (s *Sweeper) dropKeys(ctx context.Context, topics *topic.Set, tables map[to
 			drops = append(drops, index.Drop(id)...)
 		}
 	}
+	topics, err := s.closeUnusedBand(ctx, topics)
+	if err != nil {
+		return err
+	}
 	laneDrops, err := s.deadLaneDrops(ctx, topics)
 	if err != nil {
 		return err
@@ -219,6 +224,19 @@ func (s *Sweeper) dropKeys(ctx context.Context, topics *topic.Set, tables map[to
 		}
 	}
 	return nil
+}
+
+// closeUnusedBand returns topics as they are afterwards.
+func (s *Sweeper) closeUnusedBand(ctx context.Context, topics *topic.Set) (*topic.Set, error) {
+	closed, txn, unused := topics.CloseUnusedBand()
+	if !unused {
+		return topics, nil
+	}
+	_, err := s.cfg.Cluster.Commit(ctx, cluster.NoObjects, txn)
+	if errors.Is(err, catalog.ErrConflict) {
+		return topics, nil // the band may have a topic again
+	}
+	return closed, err
 }
 
 // lanesPerProbe are dropped on the word of one probe, since neighbours mostly had the same topic.

@@ -219,7 +219,7 @@ func TestTheProbeOfAnExaminationDoesNotStay(t *testing.T) {
 
 func TestDeletedTopicLeavesNothing(t *testing.T) {
 	w := newWorld(t, grace)
-	gone := w.Create("x", 40)
+	gone := w.Create("x", lane.BandLanes*lane.Slots)
 	w.Produce(gone)
 	w.fold(gone)
 	w.Produce(gone)
@@ -234,10 +234,10 @@ func TestDeletedTopicLeavesNothing(t *testing.T) {
 	if segments := w.Store.Objects(segment.Folder); len(segments) != 1 || segments[0].Name != kept {
 		t.Errorf("the segments are %v", segments)
 	}
-	view, err := w.Catalog.Read(t.Context(), catalog.Latest, append(index.AllRanges(), catalog.Prefix(lane.EntryPrefix), catalog.Prefix(lane.CheckpointPrefix))...)
+	view, err := w.Catalog.Read(t.Context(), catalog.Latest, append(index.AllRanges(), catalog.Prefix(lane.BandPrefix), catalog.Prefix(lane.CheckpointPrefix))...)
 	w.Must(err)
-	if keys := slices.Concat(view.Ranges...); len(keys) != 1 {
-		t.Errorf("want only the new topic's entry, but the catalog has %d keys", len(keys))
+	if keys := slices.Concat(view.Ranges...); len(keys) != 2 {
+		t.Errorf("want only the new topic's opener and claim, but the catalog has %d keys", len(keys))
 	}
 }
 
@@ -269,10 +269,11 @@ func TestLanesOfDeletedTopicsAreDroppedAndThenCostNothing(t *testing.T) {
 		}
 		w.Must(w.sweepAll())
 
-		view, err := w.Catalog.Read(t.Context(), catalog.Latest, catalog.Prefix(lane.EntryPrefix))
+		view, err := w.Catalog.Read(t.Context(), catalog.Latest, catalog.Prefix(lane.BandPrefix))
 		w.Must(err)
-		if got, want := len(view.Ranges[0]), len(w.Topics.Current().LanesInUse()); got != want {
-			t.Errorf("%d lanes are in use, and %d entries are left", want, got)
+		// Each has an opener and a claim.
+		if got, bands := len(view.Ranges[0]), len(index.BandsInUse(w.Topics.Current())); got != 2*bands {
+			t.Errorf("%d bands are in use, and %d entries are left", bands, got)
 		}
 
 		var ranges int
@@ -482,5 +483,29 @@ func TestCheckpointsObjectsLingerForTheGracePeriod(t *testing.T) {
 		w.Pass(int(36 * time.Minute / cluster.Tick))
 		w.Must(gc.New(w.cfg).SweepLog(t.Context()))
 		w.expect(stays, trimmed)
+	}
+}
+
+// If the band began again, a restore could take a claim of its first life for one of its second.
+func TestABandThatWasDroppedIsNeverUsedAgain(t *testing.T) {
+	w := newWorld(t, grace)
+	gone, last := w.Create("gone", 40), w.Create("last", 2)
+	w.Produce(gone, last)
+	w.Checkpoint(0)
+	keys := func() int {
+		view, err := w.Catalog.Read(t.Context(), catalog.Latest, lane.Band(0).After(0), lane.Band(0).Checkpoints())
+		w.Must(err)
+		return len(slices.Concat(view.Ranges...))
+	}
+	w.Must(w.Topics.Delete(t.Context(), gone.ID))
+	w.Must(w.sweepAll())
+	if keys() != 3 {
+		t.Errorf("want two entries and one checkpoint, but the band has %d keys", keys())
+	}
+
+	w.Must(w.Topics.Delete(t.Context(), last.ID))
+	w.Must(w.sweepAll())
+	if id, _ := w.Create("next", 2).Place(0); keys() > 0 || id.Band() == 0 {
+		t.Errorf("the band has %d keys, and the next topic got lane %d", keys(), id)
 	}
 }

@@ -16,9 +16,9 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -136,13 +136,7 @@ func (s *scene) produce(events [partitions]int) *lane.Entry {
 	offer.Block.Length, offer.BlockBytes = int64(len(data)), len(block.Data)
 	s.Must(s.Store.Put(s.ctx, offer.Block.Segment, data))
 
-	log := lane.Log{Catalog: s.Catalog, Store: s.Store}
-	checkpoint, old, err := log.Read(s.ctx, 0)
-	s.Must(err)
-	state, err := log.Restore(s.ctx, 0, checkpoint, old)
-	s.Must(err)
-	entries, _ := state.Sequence([]lane.Offer{offer}, nil, time.Now().UnixMilli())
-	_, err = s.Cluster.Commit(s.ctx, cluster.NoObjects, catalog.Txn{Parts: []catalog.Part{state.Lane.Append(state.Head, [][]byte{entries[0].Encode()})}})
+	entries, err := lanetest.Commit(s.ctx, s.Catalog, map[lane.ID]lane.Offer{0: offer})
 	s.Must(err)
 	return entries[0]
 }

@@ -157,11 +157,11 @@ func dropProposals(b *broker) {
 	b.Must(err)
 }
 
-// trim leaves each lane only its fourth entry and those after it.
+// trim leaves each lane only its fourth claim and those after it.
 func trim(b *broker, x *topic.Topic) {
 	for _, share := range x.Shares() {
-		old := share.Lane.After(0)
-		old.End = share.Lane.After(3).Start
+		old := share.Lane.Band().After(0)
+		old.End = share.Lane.Band().Key(5)
 		_, err := b.Catalog.Commit(b.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Delete(old)}})
 		b.Must(err)
 	}
@@ -177,7 +177,7 @@ func TestLostEntryIsAnErrorAndNeverAShorterAnswer(t *testing.T) {
 		for range 3 {
 			b.Produce(x)
 		}
-		second := catalog.Key(x.Shares()[0].Lane.After(1).Start)
+		second := catalog.Key(x.Shares()[0].Lane.Band().Key(3)) // an opener comes first
 		_, err := b.Catalog.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Delete(second)}})
 		b.Must(err)
 		if _, err := b.Union(t.Context(), x.ID); err == nil || !strings.Contains(err.Error(), "lacks entries") {

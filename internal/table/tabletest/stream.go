@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -171,33 +172,7 @@ func (w *World) Skip(t *topic.Topic, n record.Offset, cause hole.Cause) {
 // Checkpoint writes one for a lane's band as if nothing were folded. So the entries
 // before the previous checkpoint leave the catalog for spills.
 func (w *World) Checkpoint(id lane.ID) *lane.Checkpoint {
-	band, err := w.log.ReadBand(w.ctx, id.Band())
+	c, err := lanetest.Checkpoint(w.ctx, w.Catalog, w.log, id, new([lane.BandLanes]lane.Folded), w.Cluster.NewName)
 	w.Must(err)
-	var lanes [lane.BandLanes]lane.Staged
-	for i, id := range band.Band.Lanes() {
-		lanes[i].Dead = w.Topics.Current().Dead(id)
-		base, entries := band.Lane(id)
-		if state, err := w.log.Restore(w.ctx, id, base, entries); err == nil {
-			w.lanes[id] = state
-		}
-		// Like a sequencer, the World may still have a state that is damaged in the store.
-		if state := w.lanes[id]; state != nil && follow(state, entries) {
-			lanes[i].Image = state.Image(base)
-		}
-	}
-	next, txn, err := w.log.StageBand(w.ctx, band, &lanes, w.Cluster.NewName)
-	w.Must(err)
-	_, err = w.Catalog.Commit(w.ctx, txn)
-	w.Must(err)
-	return next[id.InBand()]
-}
-
-// follow applies the entries that state lacks, and reports whether it could.
-func follow(state *lane.State, entries []*lane.Entry) bool {
-	for _, e := range entries {
-		if e.Position > state.Head && state.Apply(e) != nil {
-			return false
-		}
-	}
-	return true
+	return c
 }

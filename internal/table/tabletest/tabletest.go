@@ -50,7 +50,6 @@ type World struct {
 	ctx   context.Context
 	log   lane.Log
 	terms map[lane.Band]*term
-	lanes map[lane.ID]*lane.State // as of their last checkpoints
 }
 
 // New returns a World with no topics.
@@ -62,7 +61,7 @@ func New(t testing.TB, grace time.Duration) *World {
 
 // MoveTo makes the World forget all that it knows, and join cat.
 func (w *World) MoveTo(cat *catalog.Memory) {
-	w.Catalog, w.lanes = cat, map[lane.ID]*lane.State{}
+	w.Catalog = cat
 	w.terms = map[lane.Band]*term{}
 	w.log = lane.Log{Catalog: w.Catalog, Store: w.Store}
 	var err error
