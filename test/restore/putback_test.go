@@ -60,7 +60,8 @@ func (w *witness) note(r *kgo.Record) {
 // flow goes on until stop is called or the test ends. Its one producer retries for all that time.
 func (w *witness) flow(c *harness.Cluster) (stop func()) {
 	ctx, cancel := context.WithCancel(w.t.Context())
-	client := c.Client(kgo.MaxBufferedRecords(2000), kgo.ConsumeTopics(witnessed))
+	// On its defaults franz-go can wait minutes for a broker that is paused, although the others no longer list that.
+	client := c.Client(kgo.MaxBufferedRecords(2000), kgo.ConsumeTopics(witnessed), kgo.RequestTimeoutOverhead(time.Second))
 	var running sync.WaitGroup
 	running.Go(func() {
 		pace := time.NewTicker(time.Millisecond)
