@@ -135,10 +135,14 @@ func TestEachKindOfDamageIsFoundAndNamed(t *testing.T) {
 		{"short file", check.Names, func(s *scene) string { return s.change(s.files[1], cut) }},
 		{"lost proposal", check.Names, func(s *scene) string { return s.remove(s.proposed) }},
 		{"lost segment", check.Names, func(s *scene) string { return s.remove(s.unfolded) }},
-		{"short segment", check.Names, func(s *scene) string { return s.change(s.unfolded, cut) }},
+		{"short segment", check.Names, func(s *scene) string {
+			return s.change(s.unfolded, func(data []byte) []byte { return cut(data[:len(data)-int(segment.TrailerSize(data))]) })
+		}},
 		{"lost segment of a spill", check.Names, func(s *scene) string { return s.remove(s.spilled) }},
 		{"lost checkpoint", check.Names, func(s *scene) string { return s.remove(s.checkpoint.Hot.Object) }},
-		{"damaged producers", check.Names, func(s *scene) string { return s.change(s.checkpoint.Hot.Object, flip(4)) }},
+		{"damaged producers", check.Names, func(s *scene) string {
+			return s.change(s.checkpoint.Hot.Object, flip(int(s.checkpoint.Hot.Range.Offset)+4))
+		}},
 		{"damaged spill", check.Names, func(s *scene) string { return s.change(s.checkpoint.Spills[0].Object, flip(-9)) }},
 		{"lost index", check.Names, func(s *scene) string { return s.remove(s.indexPage()) }},
 		{"damaged index", check.Names, func(s *scene) string { return s.change(s.indexPage(), flip(20)) }},

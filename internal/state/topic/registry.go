@@ -111,7 +111,7 @@ func (r *Registry) Create(ctx context.Context, spec Spec) (*Topic, error) {
 		if err := admit(s, 1, spec.Partitions); err != nil {
 			return nil, err
 		}
-		t.Spans[0], *free = allocateInBands(*free, spec.Partitions, true)
+		t.Spans[0], *free = allocate(*free, spec.Partitions, true)
 		return []catalog.Op{put(t)}, nil
 	})
 }
@@ -179,7 +179,7 @@ func (r *Registry) Grow(ctx context.Context, id ID, total int32) error {
 		// not come back to a lane that it is in.
 		lastLane, _ := t.Place(t.Partitions - 1)
 		var span Span
-		span, *free = allocateInBands(*free, total-t.Partitions, free.Lane() != lastLane)
+		span, *free = allocate(*free, total-t.Partitions, free.Lane() != lastLane)
 		t.Spans, t.Partitions = append(slices.Clip(t.Spans), span), total
 		return nil
 	})

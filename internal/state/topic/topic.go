@@ -138,16 +138,6 @@ func allocate(free Cell, count int32, mayShare bool) (Span, Cell) {
 	return span, free
 }
 
-// allocateInBands is allocate, but partitions that fill a band share none. Whoever reads
-// a lane reads its whole band's entries, so a small topic would pay for a large one's.
-func allocateInBands(free Cell, count int32, mayShare bool) (Span, Cell) {
-	if count < bandCells {
-		return allocate(free, count, mayShare)
-	}
-	span, free := allocate(free.nextBand(), count, false)
-	return span, free.nextBand()
-}
-
 var validName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
 
 // A Spec asks for a new topic.

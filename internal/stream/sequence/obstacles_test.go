@@ -129,8 +129,7 @@ func TestNoClaimFollowsAHoleUntilTheTranscriptHasIt(t *testing.T) {
 		orders := b.create("orders", 1)
 		tr.catchUp(r)
 		nowMs := time.Now().UnixMilli()
-		skip := lane.NewState(0).Skip([lane.Slots]record.Offset{5}, hole.Last, nowMs)
-		repair := must(lane.Band(0).Repair(nil, nowMs, skip))
+		repair := lane.ID(0).Hole(nil, [lane.Slots]record.Offset{5}, hole.Last, nowMs)
 		must(r.catalog.Commit(t.Context(), catalog.Txn{Parts: []catalog.Part{lane.Band(0).Append(0, [][]byte{repair.Encode()})}}))
 
 		wait := b.submit(event(orders, 0, 7, 0))

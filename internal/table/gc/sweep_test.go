@@ -499,8 +499,8 @@ func TestABandThatWasDroppedIsNeverUsedAgain(t *testing.T) {
 	}
 	w.Must(w.Topics.Delete(t.Context(), gone.ID))
 	w.Must(w.sweepAll())
-	if keys() != 3 {
-		t.Errorf("want two entries and one checkpoint, but the band has %d keys", keys())
+	if keys() != 2 {
+		t.Errorf("want one entry and one checkpoint, but the band has %d keys", keys())
 	}
 
 	w.Must(w.Topics.Delete(t.Context(), last.ID))

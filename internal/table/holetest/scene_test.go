@@ -20,7 +20,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/table/commit"
 	"github.com/tarnhq/tarn/internal/table/holetest"
