@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -34,8 +32,7 @@ type history struct {
 	mu sync.Mutex
 
 	values map[place]string
-	acked  map[place]time.Time // since the last restore
-	safe   map[place]bool      // found after a restore
+	acked  map[place]time.Time
 }
 
 // note fails the test if an offset has had another event.
@@ -104,81 +101,19 @@ func (h *history) awaitAcks(topics []string) {
 	})
 }
 
-// longestPause returns the longest time without an acknowledgement in the last seconds
-// before end. What holds up all of those, such as a busy machine, holds up the transcript too.
-func (h *history) longestPause(end time.Time) (pause time.Duration) {
-	times := []time.Time{end.Add(-2 * time.Second), end}
-	for _, when := range h.acked {
-		if when.After(times[0]) && when.Before(end) {
-			times = append(times, when)
-		}
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	for i := range times[1:] {
-		pause = max(pause, times[i+1].Sub(times[i]))
-	}
-	return pause
-}
-
-// judge compares what a restore has brought back with the history up to the wipe.
-func (h *history) judge(kept map[place]bool, salvaged map[string]bool, wiped time.Time) {
+// judge fails the test unless a restore has brought back all that was ever acknowledged or consumed.
+func (h *history) judge(kept map[place]bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for at := range h.safe {
+	for at := range h.values {
 		if !kept[at] {
-			h.t.Fatalf("%v was back after an earlier restore, and is gone", at)
+			h.t.Fatalf("%v is lost, though a client was told of it", at)
 		}
 	}
-	allowed := time.Second + h.longestPause(wiped)
-	var lost int
-	var oldest time.Duration
-	for at, when := range h.acked {
-		if kept[at] {
-			continue
-		}
-		lost++
-		oldest = max(oldest, wiped.Sub(when))
-		if at.topic == waitingTopic || oldest > allowed {
-			h.t.Fatalf("%v is lost, though it was acknowledged %v before the catalog was", at, wiped.Sub(when))
-		}
-		if !salvaged[path.Join(at.topic, fmt.Sprint(at.partition), h.values[at])] {
-			h.t.Fatalf("%v is lost, and not salvaged", at)
-		}
-	}
-	h.t.Logf("of %d acknowledged events %d are lost, the oldest by %v; %d are salvaged", len(h.acked), lost, oldest, len(salvaged))
-	h.safe = kept
-	clear(h.acked)
 }
-
-// salvagedIn returns a side topic's events, each as topic/partition/value.
-func salvagedIn(t *testing.T, c *harness.Cluster, account string) map[string]bool {
-	salvaged := map[string]bool{}
-	name := regexp.MustCompile(`tarn_salvage_\d+ has`).FindString(account)
-	if name = strings.TrimSuffix(name, " has"); name == "" {
-		return salvaged
-	}
-	var streamed harness.Digest
-	c.Stream(name, func(r *kgo.Record) {
-		headers := map[string]string{}
-		for _, header := range r.Headers {
-			headers[header.Key] = string(header.Value)
-		}
-		if headers["tarn.salvage.status"] != "perhaps-never-acknowledged" {
-			t.Fatalf("a salvaged event has the headers %v", headers)
-		}
-		salvaged[path.Join(headers["tarn.salvage.topic"], headers["tarn.salvage.partition"], string(r.Value))] = true
-		streamed.Add(r)
-	})
-	awaitTable(t, c, "live."+name, streamed)
-	return salvaged
-}
-
-// waitingTopic has ack.after.transcript, as is the default. The others have turned it off.
-const waitingTopic = "waits"
 
 type loss struct {
 	harness.Options
-	setting bool
 	// before is the last that happens before the catalog goes.
 	before func(c *harness.Cluster, round int)
 }
@@ -187,9 +122,8 @@ func TestTheCatalogIsLostUnderLoad(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	for name, l := range map[string]loss{
-		"with compactors and the setting":      {Options: harness.Options{Compactors: 2}, setting: true},
-		"without compactors":                   {Options: harness.Options{StoreProfile: "standard"}},
-		"without compactors, with the setting": {Options: harness.Options{StoreProfile: "standard"}, setting: true},
+		"with compactors":    {Options: harness.Options{Compactors: 2}},
+		"without compactors": {Options: harness.Options{StoreProfile: "standard"}},
 		"soon after the compactor": {Options: harness.Options{Compactors: 1, StoreProfile: "standard"}, before: func(c *harness.Cluster, round int) {
 			[]func(string){c.Pause, c.Kill}[round]("compactor-0")
 		}},
@@ -199,25 +133,17 @@ func TestTheCatalogIsLostUnderLoad(t *testing.T) {
 }
 
 // run loses the catalog twice, in the midst of writing, folding, merging, sweeping and
-// backing up. Every event but those of the last second must be back at its own offset,
-// the others must be salvaged, and no offset may ever have two different events.
+// backing up. Every event that a client was told of must be back at its own offset,
+// and no offset may ever have two different events.
 func (l loss) run(t *testing.T) {
 	l.Grace, l.Flags = 2*time.Second, map[up.Role][]string{up.Compactor: {"--backup-every", "4s"}}
 	c := harness.Start(t, l.Options)
 	topics := []string{"wide", "small", "neighbour"}
 	for i, partitions := range []int32{340, 3, 3} {
-		c.CreateTopic(topics[i], partitions, "ack.after.transcript=false")
+		c.CreateTopic(topics[i], partitions, "ack.after.transcript=false") // which does nothing
 	}
-	if l.setting {
-		c.CreateTopic(waitingTopic, 3)
-		topics = append(topics, waitingTopic)
-	}
-	var nodes []string
-	for _, node := range c.Info().Nodes {
-		if node.Role == up.Broker || node.Role == up.Compactor {
-			nodes = append(nodes, node.Name)
-		}
-	}
+	c.CreateTopic("plain", 3)
+	topics = append(topics, "plain")
 	h := history{t: t, values: map[place]string{}, acked: map[place]time.Time{}}
 	for round := range 2 {
 		stop := h.flow(c, round, topics)
@@ -240,7 +166,6 @@ func (l loss) run(t *testing.T) {
 		}
 		h.awaitAcks(topics)
 
-		wiped := time.Now()
 		c.Kill("catalog-0")
 		harness.Must(t, os.RemoveAll(c.Node("catalog-0").Dir))
 		c.Restart("catalog-0")
@@ -248,7 +173,7 @@ func (l loss) run(t *testing.T) {
 			c.Kill("compactor-0")
 			harness.Must(t, c.Up.Release("compactor-0"))
 		}
-		awaitRefusal(t, c, nodes...)
+		awaitRefusal(t, c, workers(c)...)
 		stop()
 		account, accept := restore(t, c)
 		if strings.Contains(account, "DAMAGE") {
@@ -267,7 +192,7 @@ func (l loss) run(t *testing.T) {
 				harness.Must(t, live.Covers(committed))
 			}
 		}
-		h.judge(kept, salvagedIn(t, c, account), wiped)
+		h.judge(kept)
 		c.Run("check")
 		accept()
 	}
@@ -278,3 +203,11 @@ func (l loss) run(t *testing.T) {
 }
 
 const damagedReads = "tarn_backup_damaged_reads_total"
+
+// workers returns the names of the brokers and compactors.
+func workers(c *harness.Cluster) (names []string) {
+	for _, node := range slices.Concat(c.Info().Role(up.Broker), c.Info().Role(up.Compactor)) {
+		names = append(names, node.Name)
+	}
+	return names
+}

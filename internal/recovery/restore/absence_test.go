@@ -51,8 +51,8 @@ func (f forgetful) List(ctx context.Context, prefix string) iter.Seq2[objstore.O
 	}
 }
 
-// wantWholeRestore restores through a store that newStore makes. All that the transcript
-// has must be back, and no offset that it lacks may be free again.
+// wantWholeRestore restores through a store that newStore makes. Every event must be back,
+// whether the transcript has it or only its segment.
 func wantWholeRestore(t *testing.T, newStore func(*world) objstore.Store) {
 	if err := restoreThrough(t, newStore); err != nil {
 		t.Error(err)
@@ -63,13 +63,13 @@ func restoreThrough(t *testing.T, newStore func(*world) objstore.Store) (verdict
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.history()
-		recorded := w.consume()
 		w.Produce(w.a)
 		served := w.consume()
 
 		cat := catalog.NewMemory()
 		cfg := w.config(cat)
 		cfg.Store, cfg.Quiet = newStore(w), usualQuiet
+		cfg.noNodeRuns = false
 		account, err := Run(w.ctx, cfg)
 		if err != nil { // an operator would try again
 			time.Sleep(time.Minute)
@@ -79,8 +79,8 @@ func restoreThrough(t *testing.T, newStore func(*world) objstore.Store) (verdict
 		w.MoveTo(cat)
 		after := w.consume()
 		after.wantSalvaged(t, served.events, after.lost(t, served.events))
-		if !reflect.DeepEqual(after.events, recorded.events) || w.offsetOf("g") != 7 {
-			verdict = fmt.Errorf("%v are lost, and the group is at %d", after.lost(t, recorded.events), w.offsetOf("g"))
+		if !reflect.DeepEqual(after.events, served.events) || w.offsetOf("g") != 7 {
+			verdict = fmt.Errorf("%v are lost, and the group is at %d", after.lost(t, served.events), w.offsetOf("g"))
 		}
 	})
 	return verdict
@@ -159,7 +159,7 @@ func (g garbling) Get(ctx context.Context, name string, r objstore.Range) ([]byt
 
 func TestImagesThatAreBrieflyReadWrongCostARestoreNothing(t *testing.T) {
 	wantWholeRestore(t, func(w *world) objstore.Store {
-		return garbling{w.Store, time.Now().Add(usualQuiet + fenceWait + time.Second)}
+		return garbling{w.Store, time.Now().Add(usualQuiet + cluster.LeaseWait + time.Second)}
 	})
 }
 
@@ -187,7 +187,7 @@ func TestAStoreThatFailsOtherObjectsInEachBuildCostsARestoreNothing(t *testing.T
 			wantWholeRestore(t, func(w *world) objstore.Store {
 				images := w.images()
 				inTurn := [][]string{images[1:3], images[len(images)-2:]}
-				firstBuild := time.Now().Add(usualQuiet + fenceWait)
+				firstBuild := time.Now().Add(usualQuiet + cluster.LeaseWait)
 				return spoiling{Store: w.Store, how: how, spoils: func(name string) bool {
 					since := time.Since(firstBuild)
 					build := int(since / usualQuiet)

@@ -32,7 +32,7 @@ func (w *world) fileThatTheSweepOvertakes() (file *backup.Image, covered stream)
 	w.Produce(w.a)
 	w.fold(w.a)
 	w.Pass(2)
-	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
+	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, RecordHorizon: w.recorder.RecordHorizon, Logger: quiet}).SweepLog(w.ctx))
 	return file, covered
 }
 

@@ -21,7 +21,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/test/catalogtest"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -136,9 +135,9 @@ func TestNothingIsAcknowledgedThatARestoreHasMissed(t *testing.T) {
 
 			var after stream
 			if stalls {
-				// The whole restore happens while the next image is on its way.
+				// The whole restore happens while the next segment is on its way.
 				b.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-					if call.Op == objstore.OpPut && strings.HasSuffix(call.Name, ".transcript") {
+					if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, segment.Folder) {
 						b.store.SetHook(nil)
 						after = restoreAndConsume(t, store)
 					}
@@ -245,16 +244,18 @@ func retryInQuietLanes(t *testing.T, lanes, idleLanes int32, producers int) erro
 	w := newWorld(t)
 	w.Create("idle", idleLanes*lane.Slots)
 	orders := w.Create("orders", lanes*lane.Slots)
-	block := segment.Ref{Segment: segment.Folder + w.Cluster.NewName()}
-	w.Must(w.Store.Put(w.ctx, block.Segment, nil))
+	block := segment.Ref{Segment: segment.Name(w.Cluster.NewName())}
+	w.Must(w.Store.Put(w.ctx, block.Segment, segment.AppendTrailer(nil, nil)))
 	for i := range lanes {
 		id, _ := orders.Place(i * lane.Slots)
 		offer := lane.Offer{Block: block}
 		for producer := range producers {
 			offer.Batches = append(offer.Batches, lane.Batch{Producer: record.ProducerID(producer + 1), Count: 1, Fingerprint: 1})
 		}
-		entries, _ := lane.NewState(id).Sequence([]lane.Offer{offer}, nil, 1)
-		must(w.Catalog.Commit(w.ctx, catalog.Txn{Parts: []catalog.Part{id.Append(0, [][]byte{entries[0].Encode()})}}))
+		opener, state := id.Band().Opener(w.newest(id.Band()), 1, 1), lane.NewState(id)
+		state.Head = opener.Position
+		entries, _ := state.Sequence([]lane.Offer{offer}, nil, opener.TimeMs)
+		w.commitEntries(opener, must(opener.Claim(0, block.Segment, opener.TimeMs, entries)))
 	}
 	w.backUp()
 
@@ -292,53 +293,6 @@ func TestACopyOfTheBucketFromBeforeTheLastAcknowledgementIsRefused(t *testing.T)
 	w.Must(w.Store.Delete(w.ctx, images[len(images)-1].Name))
 	if err := open(w.Store); err != nil {
 		t.Errorf("without the newest image: %v", err)
-	}
-}
-
-// Two topics share a lane, and the one that does not wait loses an acknowledged event.
-func TestARestoreForgetsOnlyTheProducersOfAPartitionThatLostEvents(t *testing.T) {
-	// After some busy minutes an idle producer's state has left memory for the store.
-	for _, busy := range []time.Duration{0, 3 * lane.IdleAfter} {
-		synctest.Test(t, func(t *testing.T) {
-			cat, store := catalog.NewMemory(), objstore.NewMemory()
-			b := startBroker(t, cat, store, 1)
-			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
-			clicks := must(b.topics.Create(t.Context(), topic.Spec{Name: "clicks", Partitions: 1, Config: hasty}))
-			send := func(to *topic.Topic, producer record.ProducerID, sequence int32) ingest.Batch {
-				_, answer := b.produce(to, 0, producer, sequence)
-				return answer
-			}
-			must(0, send(clicks, 7, 0).Err)
-			must(0, send(orders, 7, 0).Err)
-			must(0, send(orders, 7, 1).Err)
-			for sequence, end := int32(0), time.Now().Add(busy); time.Now().Before(end); sequence++ {
-				must(0, send(orders, 9, sequence).Err)
-				time.Sleep(600 * time.Millisecond)
-			}
-			b.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
-				if c.Op == objstore.OpPut && strings.HasPrefix(c.Name, backup.Folder) {
-					return errors.New("the transcript stands still")
-				}
-				return do()
-			})
-			must(0, send(clicks, 7, 1).Err)
-			b.stop()
-
-			cat = catalog.NewMemory()
-			account := must(Run(t.Context(), Config{Catalog: cat, Store: store, Logger: quiet}))
-			must(0, Accept(t.Context(), cat, store, token(account)))
-			if n := strings.Count(account, "its producers are forgotten"); n != 1 {
-				t.Errorf("the producers of %d topics are forgotten:\n%s", n, account)
-			}
-			b = startBroker(t, cat, store, 2)
-			if retry := send(orders, 7, 1); retry.Err != nil || retry.Offset != 1 {
-				t.Errorf("a retry got offset %d, and %v", retry.Offset, retry.Err)
-			}
-			// A stale state would call this out of order for ever.
-			if next := send(clicks, 7, 2); next.Err != nil && !errors.Is(next.Err, lane.ErrUnknownProducer) {
-				t.Errorf("the batch after the lost one got %v", next.Err)
-			}
-		})
 	}
 }
 

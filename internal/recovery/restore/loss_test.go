@@ -18,6 +18,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -28,7 +29,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
@@ -161,46 +161,6 @@ func flip(data []byte) []byte {
 	return data
 }
 
-func TestWhatTheTranscriptLacksBecomesAHoleAndIsSalvaged(t *testing.T) {
-	w := newWorld(t)
-	for range 5 {
-		w.Produce(w.a, w.b)
-		w.Checkpoint(0)
-		w.record()
-	}
-	w.Produce(w.a)
-	w.Produce(w.a)
-	unacknowledged, _ := w.Upload(w.a)
-	lostTopic := w.Produce(w.Create("lost", 1))
-	before := w.consume()
-
-	account := w.restore()
-	if !strings.Contains(account, "0:6+3    1:6+3") || !strings.Contains(account, "0:6    1:6\n") || !strings.Contains(account, SalvagePrefix+"1 has the 7 events") {
-		t.Error(account)
-	}
-	after := w.consume()
-	lost := slices.DeleteFunc(after.lost(t, before.events), func(at place) bool { return at.topic == "lost" })
-	after.wantSalvaged(t, before.events, lost)
-	if len(lost) != 4 || !after.salvaged["a/1/"+unacknowledged] || !after.salvaged[lostTopic] {
-		t.Errorf("%v are lost, and %v are salvaged", lost, after.salvaged)
-	}
-
-	// The hole and the side topic outlive another loss, whether folded or not.
-	for _, folded := range []bool{false, true} {
-		w.recorder = w.newRecorder()
-		w.Produce(w.a)
-		if folded {
-			w.fold(w.a, w.Topics.Current().ByName(SalvagePrefix+"1"))
-		}
-		w.record()
-		before = w.consume()
-		w.restore()
-		if after = w.consume(); !reflect.DeepEqual(before, after) || after.events[place{"a", 0, 9}] == "" {
-			t.Errorf("there was %v, and there is %v", before, after)
-		}
-	}
-}
-
 func TestARestoreThatLosesNothingLeavesNoHoleAndNoSideTopic(t *testing.T) {
 	w := newWorld(t)
 	for range 3 { // their entries are in no backup, but their segments are still there
@@ -315,7 +275,7 @@ func TestProducersOfEventsThatOnlyATableFileTellsOfAreHeld(t *testing.T) {
 	}
 	w.fold(w.a)
 	w.Pass(2)
-	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
+	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, RecordHorizon: w.recorder.RecordHorizon, Logger: quiet}).SweepLog(w.ctx))
 	before := w.consume()
 	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(known, name) })...))
 	if left := w.Store.Objects(segment.Folder); len(left) > 0 {
@@ -327,67 +287,6 @@ func TestProducersOfEventsThatOnlyATableFileTellsOfAreHeld(t *testing.T) {
 	}
 	if after := w.consume(); len(after.lost(t, before.events)) != 0 {
 		t.Error(after)
-	}
-}
-
-// Compactors do not wait for the transcript, so a file can have events that were never acknowledged.
-func TestAFileThatIsAheadOfTheTranscriptCostsNoProducerItsState(t *testing.T) {
-	w := newWorld(t)
-	w.Produce(w.a)
-	w.record()
-	w.Produce(w.a)
-	w.Propose(w.a)
-	if account := w.restore(); strings.Contains(account, "its producers are forgotten") || strings.Contains(account, "HELD") {
-		t.Error(account)
-	}
-}
-
-// The Images are as in the test above, but these events are acknowledged.
-func TestProducersAreForgottenIfTheWaitWasSwitchedOffAfterTheLastImage(t *testing.T) {
-	for _, recordedLater := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			cat, store := catalog.NewMemory(), objstore.NewMemory()
-			b := startBroker(t, cat, store, 1)
-			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
-			send := func(sequence int32) ingest.Batch {
-				_, answer := b.produce(orders, 0, 7, sequence)
-				return answer
-			}
-			setWait := func(value string) {
-				must(0, b.topics.Configure(t.Context(), orders.ID, func(c topic.Config) error {
-					c[topic.AckAfterTranscript] = value
-					return nil
-				}))
-			}
-			must(0, send(0).Err)
-			release := b.holdTranscript()
-			setWait("false")
-			must(0, send(1).Err)
-			if recordedLater {
-				// The topic waits again, so the event that is lost now was never acknowledged.
-				release()
-				setWait("true")
-				must(0, send(2).Err)
-				b.holdTranscript()
-				if send(3).Err == nil {
-					t.Fatal("an event is acknowledged while the transcript stands still")
-				}
-			}
-			b.stop()
-
-			cat = catalog.NewMemory()
-			account := must(Run(t.Context(), Config{Catalog: cat, Store: store, Logger: quiet}))
-			must(0, Accept(t.Context(), cat, store, token(account)))
-			if strings.Contains(account, "its producers are forgotten") == recordedLater {
-				t.Errorf("the account is wrong:\n%s", account)
-			}
-			b = startBroker(t, cat, store, 2)
-			if answer := send(2); recordedLater && (answer.Err != nil || answer.Offset != 2) {
-				t.Errorf("a retry got offset %d, and %v", answer.Offset, answer.Err)
-			} else if !recordedLater && !errors.Is(answer.Err, lane.ErrUnknownProducer) {
-				t.Errorf("the batch after the lost one got %v, and cannot resume", answer.Err)
-			}
-		})
 	}
 }
 
@@ -535,7 +434,7 @@ func (w *world) restoreWithEventsOnlyInFiles() (before stream, files []objstore.
 	w.Produce(w.a)
 	w.fold(w.a)
 	w.Pass(2)
-	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
+	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, RecordHorizon: w.recorder.RecordHorizon, Logger: quiet}).SweepLog(w.ctx))
 	before, files = w.consume(), w.Store.Objects(path.Dir(index.FileName(w.a.ID, "")))
 	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(known, name) })...))
 	w.restore()
@@ -574,14 +473,23 @@ func TestEventsThatOnlyTableFilesHaveComeBack(t *testing.T) {
 func TestAnAccountTellsOfNoLossThatDidNotHappen(t *testing.T) {
 	for name, c := range map[string]struct {
 		lose       func(*world)
+		from       level.Level
 		says, omit []string
 	}{
+		"an event that only its segment tells of": {
+			from: level.Newest,
+			lose: func(w *world) { w.Produce(w.a) },
+			says: []string{"NO ACKNOWLEDGED EVENT"},
+			omit: []string{"skipped", SalvagePrefix, "Repeat any", "Withdraw again", "forgotten", "held"},
+		},
 		"an event that was never acknowledged": {
+			from: 3,
 			lose: func(w *world) { w.Produce(w.a) },
 			says: []string{"NO ACKNOWLEDGED EVENT", "never acknowledged, though", "may double them"},
 			omit: []string{"even if it was acknowledged", "Repeat any", "Withdraw again", "forgotten", "held"},
 		},
 		"an event of a topic that does not wait": {
+			from: 3,
 			lose: func(w *world) {
 				w.Must(w.Topics.Configure(w.ctx, w.a.ID, func(c topic.Config) error { maps.Copy(c, hasty); return nil }))
 				w.record()
@@ -591,22 +499,38 @@ func TestAnAccountTellsOfNoLossThatDidNotHappen(t *testing.T) {
 			omit: []string{"NO ACKNOWLEDGED EVENT", "Repeat any"},
 		},
 		"a damaged image": {
+			from: level.Newest,
 			lose: func(w *world) {
 				w.Produce(w.a)
+				w.Create("c", 1)
 				w.record()
 				w.replace(w.images()[len(w.images())-1], flip)
 			},
-			says: []string{"even if it was acknowledged", "Repeat any", "Withdraw again"},
+			says: []string{"No event that the bucket still tells of", "Repeat any", "Withdraw again"},
 			omit: []string{"NO ACKNOWLEDGED EVENT", "No confirmed change"},
 		},
 	} {
 		w := newWorld(t)
 		c.lose(w)
-		account := w.restoreDespiteDamage()
+		_, account := restoreAndMigrate(w.ctx, w.Store, c.from)
 		for _, words := range slices.Concat(c.says, c.omit) {
 			if strings.Contains(account, words) != slices.Contains(c.says, words) {
 				t.Errorf("%s: the account is wrong about %q:\n%s", name, words, account)
 			}
+		}
+	}
+}
+
+// Up to level 3 such a file had events that were never acknowledged.
+func TestAFileThatIsAheadOfTheTranscriptCostsNoProducerItsState(t *testing.T) {
+	for _, l := range []level.Level{3, level.Newest} {
+		w := newWorld(t)
+		w.Produce(w.a)
+		w.record()
+		w.Produce(w.a)
+		w.Propose(w.a)
+		if account := w.restoreFromLevel(l); strings.Contains(account, "its producers are forgotten") || strings.Contains(account, "HELD") {
+			t.Error(account)
 		}
 	}
 }

@@ -36,6 +36,12 @@ func (p *producerTrail) add(e *lane.Entry) {
 	if e.Position <= p.base.Position || first != nil && !saysMore {
 		return
 	}
+	// A lane needs no checkpoint until its first offset, and its band's entries before that tell nothing of it.
+	if e.Runs == [lane.Slots]lane.Run{} && e.CanBeApplied() && p.base.Hot.Object == "" {
+		p.base = &lane.Checkpoint{Position: e.Position}
+		maps.DeleteFunc(p.entries, func(position lane.Position, _ *lane.Entry) bool { return position < e.Position })
+		return
+	}
 	// A copy, or each entry would keep its whole Image in memory.
 	if copied, err := lane.DecodeEntry(e.Encode()); err == nil {
 		p.entries[e.Position] = copied

@@ -69,7 +69,7 @@ func (w *world) backUp() {
 }
 
 func (w *world) config(cat catalog.Catalog) Config {
-	return Config{Catalog: cat, Store: w.Store, Bucket: tabletest.Bucket, Logger: w.Logger}
+	return Config{Catalog: cat, Store: w.Store, Bucket: tabletest.Bucket, Logger: w.Logger, noNodeRuns: true}
 }
 
 func token(account string) string {
@@ -104,7 +104,7 @@ func (w *world) wantEvents(t *topic.Topic, n int) {
 
 func TestTheSweepLeavesARootBeforeItDeletes(t *testing.T) {
 	w := newWorld(t)
-	sweeper := gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Record: w.recorder.Record, Logger: w.Logger})
+	sweeper := gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Record: w.recorder.Record, RecordHorizon: w.recorder.RecordHorizon, Logger: w.Logger})
 	for n, pass := range []func(context.Context) error{sweeper.SweepLog, sweeper.SweepTables} {
 		w.wantEvents(w.a, n+1)
 		w.Pass(3)
@@ -135,7 +135,7 @@ func TestARestoreThatDiesAtAnyStepCanBeRunAgain(t *testing.T) {
 			}
 			store := objstore.NewFaulty(w.Store, 1)
 			store.SetHook(func(_ context.Context, _ objstore.Call, do func() error) error { return step(do) })
-			account, err := Run(w.ctx, Config{Catalog: stepped{cat, step}, Store: store, Logger: w.Logger})
+			account, err := Run(w.ctx, Config{Catalog: stepped{cat, step}, Store: store, Logger: w.Logger, noNodeRuns: true})
 			done = err == nil
 			if c, err := cluster.Join(w.ctx, cat, w.Store); err == nil && !c.ReadOnly() {
 				t.Fatalf("after step %d, a node can write", fatal)
@@ -178,7 +178,7 @@ func TestARestoreThatStallsCannotHarmOneThatOvertookIt(t *testing.T) {
 			}
 			return do()
 		})
-		_, _ = Run(w.ctx, Config{Catalog: stepped{cat, step}, Store: store, Logger: w.Logger})
+		_, _ = Run(w.ctx, Config{Catalog: stepped{cat, step}, Store: store, Logger: w.Logger, noNodeRuns: true})
 		if stalled {
 			w.Must(w.Cluster.Verify(w.ctx))
 			w.wantEvents(w.a, 2)
@@ -279,7 +279,7 @@ func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedLosesNothing(t *testing.
 		}
 		return do()
 	})
-	w.adopt(cat, must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger})))
+	w.adopt(cat, must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger, noNodeRuns: true})))
 	w.wantEvents(w.a, 2)
 }
 
@@ -300,7 +300,7 @@ func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedStopsNoCluster(t *testin
 		}
 		return do()
 	})
-	must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger}))
+	must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger, noNodeRuns: true}))
 
 	w.MoveTo(cat) // as nodes do that are restarted
 	_, commit := w.Upload(w.a)

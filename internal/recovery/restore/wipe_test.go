@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,27 +29,33 @@ type broker struct {
 	catalog *catalog.Faulty
 	store   *objstore.Faulty
 	topics  *topic.Registry
-	writer  *ingest.Writer
+	writer  *ingesttest.Node
 	stop    func()
 }
 
 // startBroker does not follow the topics, so it learns only what a commit forces it to.
 func startBroker(t *testing.T, cat *catalog.Memory, store objstore.Store, seed uint64) *broker {
+	return startBrokerIn(t, new(ingesttest.Network), cat, store, seed)
+}
+
+// startBrokerIn is startBroker for one that can reach others.
+func startBrokerIn(t *testing.T, network *ingesttest.Network, cat *catalog.Memory, store objstore.Store, seed uint64) *broker {
 	ctx, cancel := context.WithCancel(t.Context())
 	b := &broker{catalog: catalog.NewFaulty(cat, seed, catalog.Faults{}), store: objstore.NewFaulty(store, seed)}
 	member := must(cluster.Join(ctx, b.catalog, b.store))
 	b.topics = must(topic.Open(ctx, b.catalog, member, quiet))
 	recorder := must(backup.Open(ctx, backup.Config{Catalog: b.catalog, Store: b.store, Cluster: member, BackupEvery: 3 * time.Second, Logger: quiet}))
 	reader := read.New(read.Config{Catalog: b.catalog, Store: b.store, Topics: b.topics, Logger: quiet})
-	b.writer = ingest.New(ingest.Config{
-		Catalog: b.catalog, Store: b.store, Cluster: member, Topics: b.topics, Tail: reader, Stream: reader, Transcript: recorder,
-		Now: time.Now, Logger: quiet, CheckpointEntries: 8,
-	})
+	b.writer = network.Add(ingest.Config{
+		Catalog: b.catalog, Store: b.store, Cluster: member, Topics: b.topics, Tail: reader, Stream: reader,
+		Broker: int32(seed), Now: time.Now, Logger: quiet,
+	}, sequence.Config{Transcript: recorder, CheckpointEntries: 8})
 	b.store.SetFaults(objstore.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 150 * time.Millisecond})
 	var parts sync.WaitGroup
 	parts.Go(func() { reader.Run(ctx) })
 	parts.Go(func() { b.writer.Run(ctx) })
 	parts.Go(func() { _ = recorder.Run(ctx) })
+	parts.Go(func() { _ = member.Run(ctx) })
 	b.stop = sync.OnceFunc(func() {
 		cancel()
 		parts.Wait()
@@ -80,10 +87,8 @@ func restoreAndConsume(t *testing.T, store objstore.Store) stream {
 	return consume(t, cat, store)
 }
 
-var (
-	waits = topic.Config{topic.AckAfterTranscript: "true"}
-	hasty = topic.Config{topic.AckAfterTranscript: "false"}
-)
+// hasty cost a topic its last second up to level 3, and must cost it nothing now.
+var hasty = topic.Config{topic.AckAfterTranscript: "false"}
 
 // Brokers share lanes, producers retry through any of them, and one broker after another
 // is cut off. The catalog is lost at any moment.
@@ -99,15 +104,14 @@ func TestTheCatalogIsLostUnderLoadAndFaults(t *testing.T) {
 
 func loseUnderLoad(t *testing.T, seed uint64) {
 	cat, store, random := catalog.NewMemory(), objstore.NewMemory(), rand.New(rand.NewPCG(seed, 0))
-	brokers := []*broker{startBroker(t, cat, store, 3*seed)}
+	network := new(ingesttest.Network)
+	brokers := []*broker{startBrokerIn(t, network, cat, store, 3*seed)}
 	topics := []*topic.Topic{
 		must(brokers[0].topics.Create(t.Context(), topic.Spec{Name: "hasty", Partitions: 3, Config: hasty})),
 		must(brokers[0].topics.Create(t.Context(), topic.Spec{Name: "waits", Partitions: 3})),
 	}
-	brokers = append(brokers, startBroker(t, cat, store, 3*seed+1), startBroker(t, cat, store, 3*seed+2))
-	// With faults as well, a second may not be enough, but all else must hold.
-	faulty := seed%2 == 1
-	if faulty {
+	brokers = append(brokers, startBrokerIn(t, network, cat, store, 3*seed+1), startBrokerIn(t, network, cat, store, 3*seed+2))
+	if seed%2 == 1 {
 		for _, b := range brokers {
 			b.catalog.SetFaults(catalog.Faults{Latency: 10 * time.Millisecond, FailBefore: 0.02, LoseReply: 0.02, LandLate: 0.02, DropWatch: 0.1, BreakWatch: 0.02})
 			b.store.SetFaults(objstore.Faults{MinDelay: 20 * time.Millisecond, MaxDelay: 400 * time.Millisecond, FailBefore: 0.02, FailAfter: 0.02, LandLate: 0.02, MaxLate: time.Second})
@@ -115,10 +119,11 @@ func loseUnderLoad(t *testing.T, seed uint64) {
 	}
 
 	var mu sync.Mutex
-	acked, when := map[place]string{}, map[place]time.Time{}
+	acked := map[place]string{}
 	var producers sync.WaitGroup
 	var over atomic.Bool
-	for id := range record.ProducerID(24) {
+	var next [24]int32 // each producer's first batch that was not acknowledged
+	for id := range record.ProducerID(len(next)) {
 		producers.Go(func() {
 			of, partition := topics[id%2], int32(id%3)
 			for sequence, try := int32(0), int(id/2); !over.Load(); try++ {
@@ -129,9 +134,10 @@ func loseUnderLoad(t *testing.T, seed uint64) {
 				}
 				mu.Lock()
 				at := place{of.Name, partition, answer.Offset}
-				acked[at], when[at] = value, time.Now()
+				acked[at] = value
 				mu.Unlock()
 				sequence++
+				next[id] = sequence
 			}
 		})
 	}
@@ -139,17 +145,18 @@ func loseUnderLoad(t *testing.T, seed uint64) {
 		time.Sleep(time.Duration(500+random.IntN(4000)) * time.Millisecond)
 		victim := brokers[random.IntN(len(brokers))]
 		victim.catalog.CutOff(true)
+		victim.writer.CutOff(seed%4 >= 2)
 		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 		defer victim.catalog.CutOff(false)
 		if random.IntN(3) > 0 {
 			victim.catalog.CutOff(false)
+			victim.writer.CutOff(false)
 		} else {
 			break
 		}
 	}
 
 	// Nothing that is under way reaches the bucket either.
-	wiped := time.Now()
 	for _, b := range brokers {
 		b.catalog.CutOff(true)
 		b.store.SetHook(func(context.Context, objstore.Call, func() error) error { return errors.New("gone") })
@@ -160,12 +167,29 @@ func loseUnderLoad(t *testing.T, seed uint64) {
 	}
 	producers.Wait()
 
-	truth, after := consume(t, cat, store), restoreAndConsume(t, store)
-	after.wantSalvaged(t, truth.events, after.lost(t, truth.events))
-	for _, at := range after.lost(t, acked) {
-		if age := wiped.Sub(when[at]); at.topic == "waits" || age > time.Second && !faulty {
-			t.Fatalf("seed %d: %v is lost, though it was acknowledged %v before the catalog was", seed, at, age)
+	truth, restored := consume(t, cat, store), catalog.NewMemory()
+	account := must(Run(t.Context(), Config{Catalog: restored, Store: store, Logger: quiet}))
+	after := consume(t, restored, store)
+	if lost := append(after.lost(t, truth.events), after.lost(t, acked)...); len(lost) > 0 || strings.Contains(account, "DAMAGE") {
+		t.Fatalf("seed %d: %v were committed, and are lost:\n%s", seed, lost, account)
+	}
+
+	// Each producer sends its last acknowledged batch again, and the one after that.
+	must(0, Accept(t.Context(), restored, store, token(account)))
+	b := startBroker(t, restored, store, 0)
+	for id, unanswered := range next {
+		for sequence := max(0, unanswered-1); sequence <= unanswered; sequence++ {
+			of, partition := topics[id%2], int32(id%3)
+			value, answer := b.produce(of, partition, record.ProducerID(id), sequence)
+			if answer.Err != nil {
+				t.Fatalf("seed %d: batch %s got %v:\n%s", seed, value, answer.Err, account)
+			}
+			acked[place{of.Name, partition, answer.Offset}] = value
 		}
+	}
+	events := consume(t, restored, store).events
+	if values := slices.Sorted(maps.Values(events)); !maps.Equal(events, acked) || len(slices.Compact(values)) != len(events) {
+		t.Fatalf("seed %d: producers were told %v, and there is %v", seed, acked, events)
 	}
 }
 
@@ -173,7 +197,7 @@ func loseUnderLoad(t *testing.T, seed uint64) {
 func (b *broker) holdTranscript() (release func()) {
 	held := make(chan struct{})
 	b.store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
-		if strings.HasPrefix(call.Name, backup.Folder) {
+		if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, backup.Folder) {
 			select {
 			case <-held:
 			case <-ctx.Done():
@@ -185,47 +209,40 @@ func (b *broker) holdTranscript() (release func()) {
 	return func() { close(held) }
 }
 
-func TestNeitherAnEventNorItsDuplicateIsAcknowledgedBeforeTheTranscriptHasIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cat, store := catalog.NewMemory(), objstore.NewMemory()
-		// The catalog is the bundled one. On an outside etcd an idle spell would have to be checked against the held images.
-		must(cat.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(cluster.IncarnationKey, []byte("first"))}}))
-		first := startBroker(t, cat, store, 1)
-		orders := must(first.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1, Config: hasty}))
-		neighbour := must(first.topics.Create(t.Context(), topic.Spec{Name: "neighbour", Partitions: 1, Config: hasty}))
-		second := startBroker(t, cat, store, 2)
-		time.Sleep(2 * time.Second)
-		releases := []func(){first.holdTranscript(), second.holdTranscript()}
-
-		// The second broker has not been told of the setting, and the third topic is new.
-		must(0, first.topics.Configure(t.Context(), orders.ID, func(c topic.Config) error { maps.Copy(c, waits); return nil }))
-		for _, b := range []*broker{second, first} {
-			if _, answer := b.produce(orders, 0, 7, 0); !errors.Is(answer.Err, ingest.ErrUnknown) {
-				t.Fatal(answer.Offset, answer.Err)
+func TestWhileTheTranscriptStandsStillOnlyWhatARestoreBringsBackIsAcknowledged(t *testing.T) {
+	for _, bundled := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			cat, store, network := catalog.NewMemory(), objstore.NewMemory(), new(ingesttest.Network)
+			if bundled {
+				must(cat.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(cluster.IncarnationKey, []byte("first"))}}))
 			}
-		}
-		created := must(first.topics.Create(t.Context(), topic.Spec{Name: "created", Partitions: 1}))
-		if _, answer := first.produce(created, 0, 7, 0); !errors.Is(answer.Err, ingest.ErrUnknown) {
-			t.Fatal(answer.Offset, answer.Err)
-		}
-		if _, answer := first.produce(neighbour, 0, 7, 0); answer.Err != nil {
-			t.Fatalf("a topic of the same lane is held up: %v", answer.Err)
-		}
+			first := startBrokerIn(t, network, cat, store, 1)
+			orders := must(first.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+			second := startBrokerIn(t, network, cat, store, 2)
+			time.Sleep(5 * time.Second)
+			first.holdTranscript()
+			second.holdTranscript()
 
-		for _, release := range releases {
-			release()
-		}
-		acked := map[place]string{}
-		for _, of := range []*topic.Topic{orders, created} {
-			value, answer := first.produce(of, 0, 7, 0)
-			acked[place{of.Name, 0, must(answer.Offset, answer.Err)}] = value
-		}
-		first.catalog.CutOff(true)
-		second.catalog.CutOff(true)
-		if after := restoreAndConsume(t, store); len(after.lost(t, acked)) > 0 || after.ends[place{topic: "orders"}] < 1 {
-			t.Error(after)
-		}
-	})
+			created := must(first.topics.Create(t.Context(), topic.Spec{Name: "created", Partitions: 1}))
+			if _, answer := first.produce(created, 0, 7, 0); answer.Err == nil {
+				t.Fatal("an event is acknowledged, and no image has its topic")
+			}
+			// The second is a duplicate.
+			acked := map[place]string{}
+			for _, b := range []*broker{second, first} {
+				value, answer := b.produce(orders, 0, 7, 0)
+				if answer.Err != nil {
+					t.Fatalf("a topic of the same lane is held up: %v", answer.Err)
+				}
+				acked[place{orders.Name, 0, answer.Offset}] = value
+			}
+			first.catalog.CutOff(true)
+			second.catalog.CutOff(true)
+			if after := restoreAndConsume(t, store); len(acked) != 1 || !maps.Equal(after.events, acked) {
+				t.Errorf("%v was acknowledged, and there is %v", acked, after)
+			}
+		})
+	}
 }
 
 // Otherwise it would be created again after a restore, and start at the same offsets.

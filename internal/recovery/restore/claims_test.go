@@ -1,0 +1,186 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"reflect"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/table/gc"
+)
+
+func (w *world) newest(band lane.Band) *lane.BandEntry {
+	return must(lane.Log{Catalog: w.Catalog}.ReadBand(w.ctx, band)).Newest()
+}
+
+func (w *world) commitEntries(entries ...*lane.BandEntry) {
+	for _, e := range entries {
+		must(w.Catalog.Commit(w.ctx, catalog.Txn{Parts: []catalog.Part{e.Band.Append(e.Position-1, [][]byte{e.Encode()})}}))
+	}
+}
+
+func TestWhatTheTranscriptLacksComesBackFromAnyCopyOfItsSegment(t *testing.T) {
+	w := newWorld(t)
+	wide := w.Create("wide", 2*lane.BandLanes*lane.Slots)
+	w.record()
+	w.Produce(w.a, wide)
+	moved := w.Produce(w.b, wide)
+	w.Produce(w.a, w.b)
+	before := w.consume()
+	w.Must(w.Store.Put(w.ctx, segment.CopyName(moved, 3), must(w.Store.Get(w.ctx, moved, objstore.Whole))))
+	w.Must(w.Store.Delete(w.ctx, moved))
+
+	w.restore()
+	if after := w.consume(); !reflect.DeepEqual(before, after) {
+		t.Errorf("%v are lost, and %d events are salvaged", after.lost(t, before.events), len(after.salvaged))
+	}
+	w.wantAllBack(before)
+}
+
+func TestTheOffsetsFromALostSegmentOnBecomeAHoleAndTheEventsAreSalvaged(t *testing.T) {
+	w := newWorld(t)
+	w.Produce(w.a, w.b)
+	lost := w.Produce(w.a)
+	stranded := w.Produce(w.a)
+	before := w.consume()
+	w.Must(w.Store.Delete(w.ctx, lost))
+
+	account := w.restore()
+	after := w.consume()
+	if len(after.lost(t, before.events)) != 4 || !strings.Contains(account, "0:2+2    1:2+2") || !strings.Contains(account, "0:2    1:2\n") {
+		t.Error(account)
+	}
+	if want := map[string]bool{"a/0/" + stranded: true, "a/1/" + stranded: true}; !maps.Equal(after.salvaged, want) {
+		t.Errorf("%v are salvaged", after.salvaged)
+	}
+}
+
+// The sweep has judged a segment whose claim was never committed, and is paused until after the restore.
+func TestNoClaimIsAdoptedWhoseSegmentTheOldSweepCanStillDelete(t *testing.T) {
+	w := newWorld(t)
+	doomed, _ := w.Upload(w.a)
+	w.Pass(2)
+	before := w.consume()
+
+	store := objstore.NewFaulty(w.Store, 1)
+	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		if call.Op == objstore.OpDelete && strings.HasPrefix(call.Name, segment.Folder) {
+			store.SetHook(nil)
+			w.restore()
+		}
+		return do()
+	})
+	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: store, Cluster: w.Cluster, Record: w.recorder.Record, RecordHorizon: w.recorder.RecordHorizon, Logger: quiet}).SweepLog(w.ctx))
+	if w.Cluster.Identity().Epoch == 0 || len(w.Store.Objects(doomed)) > 0 {
+		t.Fatal("the sweep did not delete the segment after a restore")
+	}
+	w.wantAllBack(before)
+}
+
+// Only the newest checkpoint and table tell of the trimmed entries, and the bucket gets neither.
+func TestNoImageOfEntriesPassesThoseThatWereTrimmedBeforeTheKeysAreRecorded(t *testing.T) {
+	w := newWorld(t)
+	for range 3 {
+		w.Produce(w.a, w.b)
+		w.Produce(w.a)
+		w.fold(w.a)
+		w.Checkpoint(0)
+	}
+	w.Pass(2)
+	before := w.consume()
+
+	store := objstore.NewFaulty(w.Store, 1)
+	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		if strings.HasSuffix(call.Name, ".transcript") {
+			return objstore.ErrInjected
+		}
+		return do()
+	})
+	if err := backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: store, Cluster: w.Cluster, Logger: quiet}).Record(w.ctx); err == nil {
+		t.Fatal("the keys are recorded")
+	}
+	w.restore()
+	w.wantAllBack(before)
+}
+
+// The band's first entries are in no image by then.
+func TestALaneWhoseFirstEventsComeLongAfterItsBandsKeepsItsProducers(t *testing.T) {
+	w := newWorld(t)
+	for range 3 {
+		w.Produce(w.a)
+		w.fold(w.a)
+		w.trim(0)
+	}
+	late := w.Create("late", lane.Slots)
+	w.record()
+	w.Produce(late)
+	if account := w.restore(); strings.Contains(account, "sequence numbers") {
+		t.Error(account)
+	}
+}
+
+// Two topics share a lane, and one loses an acknowledged event. Up to level 3 it did not wait for
+// the transcript. Now its segment is lost, and the claim of a later term proves that.
+func TestARestoreForgetsOnlyTheProducersOfAPartitionThatLostEvents(t *testing.T) {
+	for _, from := range []level.Level{3, level.Newest} {
+		// After some busy minutes an idle producer's state has left memory for the store.
+		for _, busy := range []time.Duration{0, 3 * lane.IdleAfter} {
+			synctest.Test(t, func(t *testing.T) { loseAnEventOfOneTopic(t, from, busy) })
+		}
+	}
+}
+
+func loseAnEventOfOneTopic(t *testing.T, from level.Level, busy time.Duration) {
+	cat, store := catalog.NewMemory(), objstore.NewMemory()
+	b := startBroker(t, cat, store, 1)
+	orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+	clicks := must(b.topics.Create(t.Context(), topic.Spec{Name: "clicks", Partitions: 1, Config: hasty}))
+	next := startBroker(t, cat, store, 2)
+	send := func(to *topic.Topic, producer record.ProducerID, sequence int32) ingest.Batch {
+		_, answer := b.produce(to, 0, producer, sequence)
+		return answer
+	}
+	must(0, send(clicks, 7, 0).Err)
+	must(0, send(orders, 7, 0).Err)
+	must(0, send(orders, 7, 1).Err)
+	for sequence, end := int32(0), time.Now().Add(busy); time.Now().Before(end); sequence++ {
+		must(0, send(orders, 9, sequence).Err)
+		time.Sleep(600 * time.Millisecond)
+	}
+	time.Sleep(10 * time.Second)
+	b.holdTranscript()
+	next.holdTranscript()
+	must(0, send(clicks, 7, 1).Err)
+	lost := must(lane.Log{Catalog: cat}.ReadBand(t.Context(), 0)).Newest().Segment
+	b.stop()
+	b = next
+	must(0, send(clicks, 8, 0).Err)
+	b.stop()
+	must(0, store.Delete(t.Context(), segment.CopyNames(lost)...))
+
+	cat, account := restoreAndMigrate(t.Context(), store, from)
+	if n := strings.Count(account, "its producers are forgotten"); n != 1 || !strings.Contains(account, "even if it was acknowledged") {
+		t.Errorf("level %d: the producers of %d topics are forgotten:\n%s", from, n, account)
+	}
+	b = startBroker(t, cat, store, 3)
+	if retry := send(orders, 7, 1); retry.Err != nil || retry.Offset != 1 {
+		t.Errorf("level %d: a retry got offset %d, and %v", from, retry.Offset, retry.Err)
+	}
+	// A stale state would call this out of order for ever.
+	if next := send(clicks, 7, 2); next.Err != nil && !errors.Is(next.Err, lane.ErrUnknownProducer) {
+		t.Errorf("level %d: the batch after the lost one got %v", from, next.Err)
+	}
+}
