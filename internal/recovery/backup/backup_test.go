@@ -104,7 +104,7 @@ func FuzzDecode(f *testing.F) {
 
 // A scene is a catalog and a bucket, whose nodes only record.
 type scene struct {
-	t       *testing.T
+	t       testing.TB
 	ctx     context.Context
 	catalog *catalog.Memory
 	store   *objstore.Memory
@@ -116,7 +116,7 @@ type scene struct {
 	rotten map[string]bool // keys whose values are damaged when a node reads them
 }
 
-func newScene(t *testing.T) *scene {
+func newScene(t testing.TB) *scene {
 	s := &scene{t: t, ctx: t.Context(), catalog: catalog.NewMemory(), store: objstore.NewMemory(), heads: map[lane.Band]lane.Position{}, newest: map[lane.Band]*lane.BandEntry{}, rotten: map[string]bool{}}
 	s.member = must(cluster.Join(s.ctx, s.catalog, s.store))
 	must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "t", Partitions: 3 * lane.BandLanes * lane.Slots}))

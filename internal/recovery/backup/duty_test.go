@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -126,7 +127,7 @@ func TestNoChangeIsConfirmedOnceARestoreHasBegun(t *testing.T) {
 	})
 }
 
-// manyProducers returns batches that make an entry of about six bytes for each.
+// manyProducers returns batches that make an entry of about eleven bytes for each.
 func manyProducers(count int) []lane.Batch {
 	batches := make([]lane.Batch, count)
 	for i := range batches {
@@ -187,5 +188,24 @@ func TestNoAnchorPassesAHorizonOrAnEntryThatIsDamaged(t *testing.T) {
 		if must(0, n.RecordHorizon(s.ctx, 2)); s.anchoredHorizon() != must(s.member.Fence(s.ctx)).Horizon {
 			t.Errorf("once %s is sound, the anchor is at %d", key, s.anchoredHorizon())
 		}
+	}
+}
+
+// At the peak 63 bands commit 1,900 entries and 12 MB a second. The catalog and the store are in memory.
+func BenchmarkASecondOfThePeaksEntries(b *testing.B) {
+	const bands, entries = 63, 1900
+	s := newScene(b)
+	n, batches := s.node(false), manyProducers(570)
+	for b.Loop() {
+		b.StopTimer()
+		for i := range entries {
+			for j := range batches {
+				batches[j].Fingerprint = record.Fingerprint(rand.Uint32())
+			}
+			s.appendBatches(s.member, lane.Band(i%bands), batches)
+		}
+		b.SetBytes(int64(entries * s.newest[0].Size()))
+		b.StartTimer()
+		must(n.copyEntries(s.ctx, 0))
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const largeCatalogBytes = 32 << 20
@@ -71,7 +70,10 @@ func TestAnUpgradeDoesNotMakeTheTranscriptCopyTheWholeCatalog(t *testing.T) {
 func TestATranscriptThatStartsAfreshNeedsLessMemoryThanTheCatalogHasBytes(t *testing.T) {
 	s := largeScene(t)
 	must(0, s.node(false).Record(s.ctx))
-	knownbug.Shows(t, s.findWholeCatalog())
+	if err := s.findWholeCatalog(); err != nil {
+		t.Error(err)
+	}
+	s.wantCatalog()
 }
 
 func backUpInPieces(s *scene) error {

@@ -88,7 +88,7 @@ func (i *interrupting) Commit(ctx context.Context, txn catalog.Txn) (catalog.Res
 	return i.Catalog.Commit(ctx, txn)
 }
 
-func timeout(t *testing.T, d time.Duration) context.Context {
+func timeout(t testing.TB, d time.Duration) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), d)
 	t.Cleanup(cancel)
 	return ctx

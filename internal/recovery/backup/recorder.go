@@ -247,7 +247,12 @@ func (r *Recorder) replaceCursor(ctx context.Context, unchanged catalog.Cond, pu
 }
 
 // read drafts the Image that follows a cursor.
-func (r *Recorder) read(ctx context.Context, after cursor) (*draft, error) {
+func (r *Recorder) read(ctx context.Context, after cursor) (_ *draft, err error) {
+	if after.through == emptyCatalog && !r.cfg.Cluster.ReadOnly() {
+		if after, err = r.beginWithBackup(ctx, after); err != nil {
+			return nil, err
+		}
+	}
 	d := newDraft(r.cfg.Catalog, r.cfg.Cluster.Identity(), after)
 	if err := d.take(ctx); err != nil {
 		return nil, err

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -136,7 +138,6 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 	if err := w.storeBulk(ctx, r.cfg.Cluster.Identity().Epoch); err != nil {
 		return err
 	}
-	r.bytes.WithLabelValues(backupKind).Add(float64(w.storedBytes))
 
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
@@ -144,15 +145,8 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 	if err != nil {
 		return err
 	}
-	im, at, err := takeBackup(ctx, r.cfg.Catalog, lean, w.stored)
+	im, err := r.completeBackup(ctx, w, lean)
 	if err != nil {
-		return err
-	}
-	im.Revision = at // so that it counts as no older than the transcript was
-	if im.parts, err = w.handOver(ctx); err != nil {
-		return err
-	}
-	if err := r.store(ctx, im); err != nil {
 		return err
 	}
 	if err := r.copySpills(ctx, im, copies); err != nil {
@@ -166,4 +160,35 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 		return err
 	}
 	return deleteNeedlessParts(ctx, r.cfg.Store, all)
+}
+
+// completeBackup stores the Image that names w's parts.
+func (r *Recorder) completeBackup(ctx context.Context, w *partWriter, lean bool) (*Image, error) {
+	r.bytes.WithLabelValues(backupKind).Add(float64(w.storedBytes))
+	im, at, err := takeBackup(ctx, r.cfg.Catalog, lean, w.stored)
+	if err != nil {
+		return nil, err
+	}
+	im.Revision = at // so that it counts as no older than the transcript was
+	if im.parts, err = w.handOver(ctx); err != nil {
+		return nil, err
+	}
+	return im, r.store(ctx, im)
+}
+
+// beginWithBackup returns the cursor that a transcript which starts afresh goes on from. An Image with all
+// values is in memory as a whole, so a large catalog gets a backup in parts instead.
+func (r *Recorder) beginWithBackup(ctx context.Context, first cursor) (cursor, error) {
+	w := &partWriter{catalog: r.cfg.Catalog, store: r.cfg.Store}
+	defer w.discard(ctx)
+	if err := w.storeBulk(ctx, r.cfg.Cluster.Identity().Epoch); err != nil || w.parts.count == 0 {
+		return first, err
+	}
+	im, err := r.completeBackup(ctx, w, false)
+	if errors.Is(err, envelope.ErrCorrupt) {
+		return first, nil // only the transcript can do without a value
+	} else if err != nil {
+		return first, err
+	}
+	return cursor{level: first.level, through: im.Revision, newest: im.Revision, previous: im.Revision, sound: im.Revision}, nil
 }

@@ -90,11 +90,11 @@ func TestOneShortListingCostsARestoreNothing(t *testing.T) {
 	for which, reached := int64(1), true; reached && !t.Failed(); which++ {
 		var listings atomic.Int64
 		wantWholeRestore(t, func(w *world) objstore.Store {
-			images := w.images()
+			images := w.newestImages()
 			return forgetful{Store: w.Store, denies: func(string) bool { return false }, unlists: func() func(string) bool {
 				short := listings.Add(1) == which
 				return func(name string) bool {
-					return short && name >= images[len(images)-2] && !strings.HasPrefix(name, cluster.Folder)
+					return short && name >= images[0] && !strings.HasPrefix(name, cluster.Folder)
 				}
 			}}
 		})
@@ -107,8 +107,8 @@ func TestImagesThatAreDeniedForOneListingCostARestoreNothing(t *testing.T) {
 	for which, reached := int64(2), true; reached && !t.Failed(); which++ {
 		var listings atomic.Int64
 		wantWholeRestore(t, func(w *world) objstore.Store {
-			images := w.images()
-			newest := func(name string) bool { return slices.Contains(images[len(images)-2:], name) }
+			images := w.newestImages()
+			newest := func(name string) bool { return slices.Contains(images, name) }
 			denies := func(name string) bool { return listings.Load() == which && newest(name) }
 			return forgetful{Store: w.Store, denies: denies, unlists: func() func(string) bool {
 				since := listings.Add(1) - which
@@ -121,7 +121,7 @@ func TestImagesThatAreDeniedForOneListingCostARestoreNothing(t *testing.T) {
 
 func TestObjectsThatAreBrieflyMissingCostARestoreNothing(t *testing.T) {
 	for name, choose := range map[string]func(*world) (from, to string){
-		"the newest images": func(w *world) (string, string) { return w.images()[len(w.images())-2], backup.Folder + "~" },
+		"the newest images": func(w *world) (string, string) { return w.newestImages()[0], backup.Folder + "~" },
 		"the segments":      func(*world) (string, string) { return segment.Folder, segment.Folder + "~" },
 	} {
 		for _, listed := range []bool{false, true} {
@@ -185,8 +185,8 @@ func TestAStoreThatFailsOtherObjectsInEachBuildCostsARestoreNothing(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			wantWholeRestore(t, func(w *world) objstore.Store {
-				images := w.images()
-				inTurn := [][]string{images[1:3], images[len(images)-2:]}
+				images := w.newestImages()
+				inTurn := [][]string{w.images()[imagesPerRecord:][:imagesPerRecord+1], images}
 				firstBuild := time.Now().Add(usualQuiet + cluster.LeaseWait)
 				return spoiling{Store: w.Store, how: how, spoils: func(name string) bool {
 					since := time.Since(firstBuild)
@@ -201,10 +201,27 @@ func TestAStoreThatFailsOtherObjectsInEachBuildCostsARestoreNothing(t *testing.T
 // Nothing names the newest images, so the bucket looks like one that never got them.
 func TestImagesThatAreHiddenThroughoutARestoreCostItNothing(t *testing.T) {
 	knownbug.Shows(t, restoreThrough(t, func(w *world) objstore.Store {
-		images := w.images()
-		hidden := func(name string) bool { return slices.Contains(images[len(images)-2:], name) }
+		images := w.newestImages()
+		hidden := func(name string) bool { return slices.Contains(images, name) }
 		return forgetful{Store: w.Store, denies: hidden, unlists: func() func(string) bool { return hidden }}
 	}))
+}
+
+func TestImagesThatAreHiddenThroughoutARestoreCostItNoEvent(t *testing.T) {
+	w := newWorld(t)
+	w.history()
+	before := w.consume()
+	w.withHidden(w.newestImages(), func() { w.restore() })
+	w.wantAllBack(before)
+}
+
+// imagesPerRecord counts one of keys, and two copies of one of entries.
+const imagesPerRecord = 3
+
+// newestImages returns those of the last two records, between which each value is repeated.
+func (w *world) newestImages() []string {
+	all := w.images()
+	return all[len(all)-2*imagesPerRecord:]
 }
 
 // The bucket then looks like that of a catalog which was lost a moment earlier.

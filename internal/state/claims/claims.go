@@ -8,7 +8,7 @@
 //   - Claims are committed in order.
 //
 // So the result has every entry that was committed, and after those only some that could have been.
-// A restore calls this, and so does a node that rolls forward.
+// A restore calls this, and so does a node that rolls forward. See journal/restore-from-claims.md.
 package claims
 
 import (

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -20,7 +21,7 @@ const (
 
 // A bucket takes the segments of one band's history.
 type bucket struct {
-	t     *testing.T
+	t     testing.TB
 	store *objstore.Memory
 	names uint64
 	// Those of the next claim.
@@ -36,7 +37,7 @@ func must[T any](v T, err error) T {
 }
 
 // newBucket also returns the band's first opener.
-func newBucket(t *testing.T) (*bucket, *lane.BandEntry) {
+func newBucket(t testing.TB) (*bucket, *lane.BandEntry) {
 	return &bucket{t: t, store: objstore.NewMemory(), era: era, generation: horizon}, open(nil)
 }
 
@@ -212,6 +213,21 @@ func TestAStoreThatFailsGivesNoShorterHistory(t *testing.T) {
 		})
 		if got, err := Follow(t.Context(), store, Anchor{Era: era}); err == nil {
 			t.Errorf("without %v: %v", op, got)
+		}
+	}
+}
+
+// The horizon trails by 45 s, in which the peak stores so many segments.
+func BenchmarkThePeaksTrailers(b *testing.B) {
+	bucket, last := newBucket(b)
+	for range 11_000 {
+		last = bucket.claim(last)
+	}
+	store := objstore.NewFaulty(bucket.store, 1)
+	store.SetFaults(objstore.Faults{MinDelay: 20 * time.Millisecond, MaxDelay: 120 * time.Millisecond})
+	for b.Loop() {
+		if got := must(Follow(b.Context(), store, Anchor{Era: era})).Bands[band].End; got != last.Position {
+			b.Fatal(got)
 		}
 	}
 }
