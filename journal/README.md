@@ -140,6 +140,8 @@ figures are from when it was made, and it says where an option was only argued a
 | [member-damage](member-damage.md) | A member checks each record as etcd reads it, and no database is opened or copied unverified |
 | [catalog-restore](catalog-restore.md) | One recovery root for all tables is read back from the catalog, and a restored cluster is read-only until its loss is accepted |
 | [transcript](transcript.md) | The catalog's changes go into the bucket four times a second, by whichever node needs them there; a restore skips what may have been given out since |
+| [two-transcripts](two-transcripts.md) | Keys and entries have images of their own, and one of keys is written at once for whoever waits |
+| [restore-from-claims](restore-from-claims.md) | A restore goes on from an anchor with the claims in the segments, and skips the offsets beyond a missing one |
 | [a-busy-compactor-and-the-transcript](a-busy-compactor-and-the-transcript.md) | A compactor that is catching up leaves the transcript alone |
 | [restore-and-repair](restore-and-repair.md) | A restore is the newest image plus a repair |
 | [restore-fails-closed](restore-fails-closed.md) | A restore past a damaged value gives back no right |

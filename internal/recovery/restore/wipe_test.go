@@ -21,7 +21,9 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/ingest/ingesttest"
 	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/internal/stream/sequence"
 )
 
 // A broker is the write path and a Recorder, behind unreliable links.
