@@ -166,7 +166,8 @@ func TestABacklogOfAnySizeGoesIntoBoundedImagesWithItsProducers(t *testing.T) {
 
 func (s *scene) anchoredHorizon() cluster.Generation {
 	found := s.find()
-	return must(found.Entries(s.ctx, EntryVisitor{OfBand: func(*lane.BandEntry) {}, HasAll: func() bool { return false }})).Horizon
+	anchor, _, err := found.Entries(s.ctx, EntryVisitor{OfBand: func(*lane.BandEntry) {}, HasAll: func() bool { return false }})
+	return must(anchor, err).Horizon
 }
 
 func TestNoAnchorPassesAHorizonOrAnEntryThatIsDamaged(t *testing.T) {

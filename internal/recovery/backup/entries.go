@@ -280,6 +280,7 @@ func (d *entriesDraft) add(item catalog.Item) error {
 	if !d.stuck[e.Band] {
 		d.next.Heads[e.Band] = claims.HeadOf(e)
 	}
+	item.Revision = min(item.Revision, d.image.Revision) // an Image holds nothing from after its own
 	d.image.Log = append(d.image.Log, item)
 	d.image.newestSegment = max(d.image.newestSegment, e.Segment) // names sort by generation
 	d.bytes += len(item.Value)

@@ -21,10 +21,11 @@ type EntryVisitor struct {
 	HasAll func() bool
 }
 
-// Entries visits those in the Images of Root's epoch, and returns where the claims take over.
+// Entries visits those in the Images of Root's epoch, and returns where the claims take over: the newest
+// Anchor. If Images of entries are lost, beforeLoss is the last Anchor before all those. Below level 4 there is neither.
 // Images that are newer than Root count too, since they tell of offsets that were given out.
 // It lowers Horizon to cover the entries of Images that are lost.
-func (f *Found) Entries(ctx context.Context, visit EntryVisitor) (claims.Anchor, error) {
+func (f *Found) Entries(ctx context.Context, visit EntryVisitor) (newest, beforeLoss *claims.Anchor, _ error) {
 	sources := f.sourcesOf(entryKeys)
 	if !f.HadClaims() {
 		// A backup may be of a catalog that went back, and took a few entries that nobody was told of.
@@ -36,22 +37,22 @@ func (f *Found) Entries(ctx context.Context, visit EntryVisitor) (claims.Anchor,
 	for from := range fetch(ctx, f.store, sources) {
 		done, err := w.take(from)
 		if err != nil {
-			return claims.Anchor{}, err
+			return nil, nil, err
 		}
 		if done {
 			break
 		}
 	}
 	w.noteMissing()
-	if w.anchor == nil {
-		w.anchor = firstAnchor(f.Root.Cluster.Epoch)
-		// A restore has begun the generations above all earlier segments.
-		w.anchor.Horizon = min(f.Horizon, cluster.DecodeKept(f.Root.In(cluster.Keys)))
+	if !f.HadClaims() {
+		return nil, nil, nil
 	}
-	if f.HadClaims() {
-		f.Horizon = min(f.Horizon, w.anchor.Horizon)
-	}
-	return *w.anchor, nil
+	first := firstAnchor(f.Root.Cluster.Epoch)
+	// A restore has begun the generations above all earlier segments.
+	first.Horizon = min(f.Horizon, cluster.DecodeKept(f.Root.In(cluster.Keys)))
+	w.takeAnchor(first)
+	f.Horizon = min(f.Horizon, w.anchor.Horizon)
+	return w.anchor, w.beforeLoss, nil
 }
 
 // An entryWalk goes through Images, newest first.
@@ -59,7 +60,7 @@ type entryWalk struct {
 	*Found
 	visit EntryVisitor
 
-	anchor *claims.Anchor // the newest
+	anchor, beforeLoss *claims.Anchor
 	// expected is the revision of the Image of entries that the last one follows.
 	expected catalog.Revision
 	// hasLoss says that one has been lost since the last Anchor, and hasBackup that a backup has what older ones do.
@@ -83,17 +84,16 @@ func (w *entryWalk) take(from fetched) (done bool, _ error) {
 		return false, from.err
 	}
 
+	noted := len(w.Damaged)
 	if err := w.visitEntries(from.source); err != nil {
 		return false, err
 	}
-	if anchor := from.image.Anchor; anchor != nil {
-		w.anchor = cmp.Or(w.anchor, anchor)
-		if w.hasLoss {
-			w.Horizon = min(w.Horizon, anchor.Horizon)
-			w.hasLoss = false
-		}
+	if from.image.Anchor != nil {
+		w.takeAnchor(from.image.Anchor)
 	}
-	if from.isBackup() && from.image.Anchor != nil && !w.hasAll {
+	isSound := len(w.Damaged) == noted
+	w.hasLoss = w.hasLoss || !isSound && !w.hasBackup
+	if from.isBackup() && from.image.Anchor != nil && isSound && !w.hasAll {
 		w.hasBackup = true
 		w.expected = 0
 		w.hasAll = w.visit.HasAll()
@@ -101,6 +101,15 @@ func (w *entryWalk) take(from fetched) (done bool, _ error) {
 	// Until the horizon has passed a segment, its entries tell that its blocks are not lost.
 	isOld := from.hasOnlyEntries() && from.segments > 0 && from.segments+generationLag < w.Horizon
 	return w.hasAll && isOld && len(w.Damaged) == 0, nil
+}
+
+func (w *entryWalk) takeAnchor(anchor *claims.Anchor) {
+	if w.hasLoss && w.anchor != nil {
+		w.beforeLoss = anchor
+		w.Horizon = min(w.Horizon, anchor.Horizon)
+	}
+	w.anchor = cmp.Or(w.anchor, anchor)
+	w.hasLoss = false
 }
 
 // generationLag is more than a segment's generation can be behind that of an earlier entry's.

@@ -149,6 +149,10 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 	if err != nil {
 		return err
 	}
+	// The backup has no producers from before its checkpoints. If those are lost, a restore needs the entries up to its Anchor.
+	if _, err := r.copyEntries(ctx, 0); err != nil {
+		return err
+	}
 	if err := r.copySpills(ctx, im, copies); err != nil {
 		return err
 	}

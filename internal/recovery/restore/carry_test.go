@@ -187,14 +187,17 @@ func TestEntriesThatWereTrimmedBeforeAnyImageHadThemOutliveADamagedValue(t *test
 	}
 }
 
-// trim writes a lane's checkpoint as a broker does, so the entries that its tables have leave the catalog.
-func (w *world) trim(id lane.ID) {
+// trim writes a band's checkpoints as a broker does, so the entries that its tables have leave the catalog.
+func (w *world) trim(band lane.Band) {
 	log := lane.Log{Catalog: w.Catalog, Store: w.Store}
-	base, entries, err := log.Read(w.ctx, id)
-	w.Must(err)
-	image := must(log.Restore(w.ctx, id, base, entries)).Image(base)
-	folded := must(index.ReadFolded(w.ctx, w.Catalog, w.Topics.Current(), id))
-	_, txn, err := log.Stage(w.ctx, image, entries, &folded, w.Cluster.NewName)
+	stored := must(log.ReadBand(w.ctx, band))
+	folded := must(index.ReadBandFolded(w.ctx, w.Catalog, w.Topics.Current(), band))
+	var lanes [lane.BandLanes]lane.Staged
+	for i, id := range band.Lanes() {
+		base, entries := stored.Lane(id)
+		lanes[i] = lane.Staged{Image: must(log.Restore(w.ctx, id, base, entries)).Image(base), Folded: folded[i]}
+	}
+	_, txn, err := log.StageBand(w.ctx, stored, &lanes, w.Cluster.NewName)
 	w.Must(err)
 	must(w.Catalog.Commit(w.ctx, txn))
 }
@@ -262,7 +265,7 @@ func TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog(t *testin
 			must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(head.Key, head.Value)}}))
 			w.record()
 		}
-		w.Must(w.recorder.AwaitRevision(w.ctx, view.Revision))
+		w.Must(w.recorder.AwaitChange(w.ctx, view.Revision))
 		confirmed := w.recorder.Holds(view.Revision, groupstore.KeysOf("g")) // what a coordinator waits for
 
 		w.restoreDespiteDamage()

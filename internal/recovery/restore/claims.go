@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/claims"
@@ -11,11 +12,11 @@ import (
 
 // readClaims goes on from the images' last entries with those in the segments' trailers.
 // Nobody can have seen more than that, so only damage leaves an offset to skip.
-func (b *builder) readClaims(ctx context.Context, anchor claims.Anchor) error {
-	if !b.HadClaims() {
+func (b *builder) readClaims(ctx context.Context, anchor *claims.Anchor) error {
+	if anchor == nil {
 		return nil
 	}
-	found, err := claims.Follow(ctx, b.store, anchor)
+	found, err := claims.Follow(ctx, b.store, *anchor)
 	if err != nil {
 		return err
 	}
@@ -29,6 +30,25 @@ func (b *builder) readClaims(ctx context.Context, anchor claims.Anchor) error {
 		b.report(fmt.Errorf("a segment may hold lost events of any partition, and its claims cannot be read: %w", err))
 		b.uncounted++
 		b.lacksClaims = true
+	}
+	return nil
+}
+
+// replaceLostImages takes the entries between two anchors from their claims. The sweep may have had the proof
+// of an opener by now, so a band's claims count only if they lead to the head that it is known to have reached.
+func (b *builder) replaceLostImages(ctx context.Context, from, to *claims.Anchor) error {
+	if from == nil {
+		return nil
+	}
+	found, err := claims.Follow(ctx, b.store, *from)
+	if err != nil {
+		return err
+	}
+	for band, sequel := range found.Bands {
+		last := slices.IndexFunc(sequel.Entries, func(e *lane.BandEntry) bool { return claims.HeadOf(e) == to.Heads[band] })
+		for _, e := range sequel.Entries[:last+1] {
+			b.addBandEntry(e)
+		}
 	}
 	return nil
 }

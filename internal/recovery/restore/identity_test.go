@@ -169,7 +169,8 @@ func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
 		b.catalog.CutOff(true)
 		b.holdTranscript()
 
-		if _, err := backup.Visit(t.Context(), old, store); !errors.Is(err, cluster.ErrMismatch) {
+		member := must(cluster.Join(t.Context(), old, store))
+		if _, err := backup.Open(t.Context(), backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}); !errors.Is(err, cluster.ErrMismatch) {
 			t.Fatalf("the old catalog passes: %v", err)
 		}
 		must(Run(t.Context(), Config{Catalog: old, Store: store, Logger: quiet}))

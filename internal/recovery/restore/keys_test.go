@@ -20,7 +20,7 @@ import (
 // A key that is added to a family needs no mention anywhere.
 func TestANewKindOfKeyIsRestoredInEveryRecordedFamily(t *testing.T) {
 	// A restore decodes or rebuilds these, so a new kind of key in them needs work of its own.
-	decoded := []string{lane.EntryPrefix, lane.CheckpointPrefix, index.RootPrefix, backup.ForkKeys.Start, topic.Keys.Start, schema.Keys.Start, groupstore.Keys.Start}
+	decoded := []string{lane.BandPrefix, lane.EntryPrefix, lane.CheckpointPrefix, index.RootPrefix, backup.ForkKeys.Start, topic.Keys.Start, schema.Keys.Start, groupstore.Keys.Start}
 	w := newWorld(t)
 	value := envelope.Format{Tag: "XX", Version: 1}.Seal(nil)
 	var keys []string

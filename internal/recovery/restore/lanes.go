@@ -57,11 +57,14 @@ func (b *builder) readEntries(ctx context.Context) error {
 	if err := b.eachLane(ctx, b.readSpills); err != nil {
 		return err
 	}
-	anchor, err := b.Entries(ctx, backup.EntryVisitor{OfBand: b.addBandEntry, OfLane: b.addEntry, HasAll: b.hasAllEntries})
+	anchor, beforeLoss, err := b.Entries(ctx, backup.EntryVisitor{OfBand: b.addBandEntry, OfLane: b.addEntry, HasAll: b.hasAllEntries})
 	if err != nil {
 		return err
 	}
 	if err := b.readClaims(ctx, anchor); err != nil {
+		return err
+	}
+	if err := b.replaceLostImages(ctx, beforeLoss, anchor); err != nil {
 		return err
 	}
 	return b.eachLane(ctx, b.readTrimmed)

@@ -210,6 +210,19 @@ func (w *world) offsetOf(name string) int64 {
 	return offset.At
 }
 
+// imagesByRecord returns each backup by itself, and each image of keys with the copies of its image of entries.
+func (w *world) imagesByRecord() (records [][]string) {
+	var objects []string
+	for _, name := range w.images() {
+		objects = append(objects, name)
+		if !strings.HasSuffix(name, ".entries") {
+			records = append(records, objects)
+			objects = nil
+		}
+	}
+	return records
+}
+
 func TestARestoreFallsBackPastBadImagesAndNeverReusesAnOffset(t *testing.T) {
 	spoil := func(data []byte) []byte {
 		im := must(backup.Decode(data))
@@ -229,11 +242,11 @@ func TestARestoreFallsBackPastBadImagesAndNeverReusesAnOffset(t *testing.T) {
 			for first := range images - count + 1 {
 				w := newWorld(t)
 				w.history()
-				before, all := w.consume(), w.images()
+				before, all := w.consume(), w.imagesByRecord()
 				if len(all) != images {
 					t.Fatal(all)
 				}
-				bad := all[first : first+count]
+				bad := slices.Concat(all[first : first+count]...)
 				for _, object := range bad {
 					harm(w, object)
 				}
@@ -291,16 +304,24 @@ func TestProducersOfEventsThatOnlyATableFileTellsOfAreHeld(t *testing.T) {
 }
 
 func TestAStraySegmentThatCannotBeCountedLeavesALongHole(t *testing.T) {
-	for _, harm := range []func([]byte) []byte{flip, func(data []byte) []byte { return data[:5] }, func([]byte) []byte { return nil }} {
-		w := newWorld(t)
-		name := w.Produce(w.a, w.b)
-		before := w.consume()
-		w.replace(name, harm)
-		if account := w.restoreDespiteDamage(); !strings.Contains(account, name+" may hold lost events") {
-			t.Error(account)
+	flipBlockAndTrailer := func(data []byte) []byte {
+		data[20] ^= 1
+		data[len(data)-20] ^= 1
+		return data
+	}
+	for _, from := range []level.Level{3, level.Newest} {
+		for _, harm := range []func([]byte) []byte{flipBlockAndTrailer, func(data []byte) []byte { return data[:5] }, func([]byte) []byte { return nil }} {
+			w := newWorld(t)
+			name := w.Produce(w.a, w.b)
+			before := w.consume()
+			w.replace(name, harm)
+			cat, account := restoreAndMigrate(w.ctx, w.Store, from)
+			if !strings.Contains(account, name+" may hold lost events") {
+				t.Error(account)
+			}
+			after := consume(t, cat, w.Store)
+			after.lost(t, before.events)
 		}
-		after := w.consume()
-		after.lost(t, before.events)
 	}
 }
 

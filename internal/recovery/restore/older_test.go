@@ -57,6 +57,7 @@ func byLane(items []catalog.Item, l level.Level) []catalog.Item {
 			}
 			items[i].Key = e.Lane.After(e.Position - 1).Start
 			items[i].Value = e.Encode()
+			items[i].Revision = 1 // it may be newer than the image that it goes into
 		}
 	}
 	return items

@@ -351,6 +351,7 @@ func TestARepairTakesNoRowOfAnEpochThatARestorePassedOver(t *testing.T) {
 		w.fillAPage()
 		late, before := must(backup.Take(w.ctx, w.Catalog)), w.consume()
 
+		w.deleteSegments() // or their claims would keep the first restore from giving offsets out again
 		w.withHidden(slices.DeleteFunc(w.filesOf(w.a), func(name string) bool { return slices.Contains(known, name) }), func() { w.restoreFromFile(early) })
 		w.dropSalvage()
 		w.growA()
@@ -448,7 +449,8 @@ func TestARepairDoesNotCountARestoresHolesAsLostEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		file := must(backup.Take(w.ctx, w.Catalog))
-		w.produceLater(3)
+		w.Must(w.Store.Delete(w.ctx, w.Produce(w.a)))
+		w.produceLater(2)
 		w.restoreFromFile(file)
 		w.dropSalvage()
 		w.produceLater(1)
