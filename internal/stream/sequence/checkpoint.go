@@ -104,7 +104,9 @@ func (t *tenure) checkpointDue() bool {
 	}
 	written = max(written, 1)
 	bytes := min(max(t.stateBytes/4, written*minCheckpointBytes), written*maxCheckpointBytes)
-	period := min(bytes/max(t.entryBytes, 1), t.s.cfg.CheckpointEntries)
+	// Many small entries must not have a large state written again and again.
+	entryBytes := max(t.entryBytes, 1)
+	period := min(bytes/entryBytes, max(t.s.cfg.CheckpointEntries, (t.stateBytes/4-minCheckpointBytes)/entryBytes))
 	return entries > 0 && entries >= period-period*t.earliness/256
 }
 
@@ -221,14 +223,15 @@ func (s *Sequencer) commitCheckpoint(ctx context.Context, band lane.Band, d *dra
 	if isDead(topics, band) {
 		return next, catalog.ErrConflict
 	}
+	folded, err := index.ReadBandFolded(ctx, s.cfg.Catalog, topics, band)
+	if err != nil {
+		return next, err
+	}
 	var tenants []topic.Tenant
 	for i, id := range band.Lanes() {
 		tenants = append(tenants, topics.Tenants(id)...)
 		d.lanes[i].Dead = topics.Dead(id)
-		d.lanes[i].Folded, err = index.ReadFolded(ctx, s.cfg.Catalog, topics, id)
-		if err != nil {
-			return next, err
-		}
+		d.lanes[i].Folded = folded[i]
 	}
 	oldest := s.cfg.Cluster.Generation() // before anything is named
 	next, txn, err := s.log.StageBand(ctx, d.base, &d.lanes, s.cfg.Cluster.NewName)

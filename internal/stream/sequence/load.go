@@ -53,6 +53,7 @@ type loader struct {
 	loads     int
 	meanwhile []*lane.BandEntry // committed while there are loads
 	overdraft bool              // see memory.go
+	overdrawn time.Time
 }
 
 func (t *tenure) lane(id lane.ID) *laneState { return &t.lanes[id.InBand()] }

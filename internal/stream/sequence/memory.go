@@ -31,6 +31,8 @@ const (
 	producerBytes = 256
 	// trickleSize is how many producers a full lane takes when it has its turn.
 	trickleSize = 16
+	// maxOverdraft is how long a band that always has offers waiting keeps the others from their turns.
+	maxOverdraft = time.Second
 )
 
 // producerMemory counts the producers of all of a sequencer's lanes.
@@ -89,14 +91,20 @@ func (t *tenure) hasRoomFor(l *laneState) bool {
 	if l.estimate <= smallLaneProducers || t.s.memory.fits(l.estimate) {
 		return true
 	}
-	t.overdraft = t.overdraft || t.s.memory.overdrawn.CompareAndSwap(false, true)
+	if t.s.memory.overdrawn.CompareAndSwap(false, true) {
+		t.overdraft = true
+		t.overdrawn = time.Now()
+	}
 	return t.overdraft
 }
 
 // shedLanes pays an overdraft back. A checkpoint comes first: only that trims the catalog, and lets idle producers go.
 func (t *tenure) shedLanes() {
-	inUse := t.loads > 0 || t.wantsImage() || slices.ContainsFunc(t.members, func(m *member) bool { return len(m.waiting) > 0 })
-	if !t.overdraft || inUse {
+	if !t.overdraft || t.loads > 0 || t.wantsImage() {
+		return
+	}
+	awaited := slices.ContainsFunc(t.members, func(m *member) bool { return len(m.waiting) > 0 })
+	if awaited && time.Since(t.overdrawn) < maxOverdraft {
 		return
 	}
 	for i := range t.lanes {
