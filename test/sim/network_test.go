@@ -80,8 +80,8 @@ func (p *port) dial() (net.Conn, error) {
 	if !p.open || len(p.backlog) == cap(p.backlog) {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}
 	}
-	client := &conn{gate: p.outbound, wake: make(chan struct{}, 1)}
-	server := &conn{gate: p.inbound, wake: make(chan struct{}, 1), peer: client}
+	client := &conn{gates: []*gate{p.outbound}, wake: make(chan struct{}, 1)}
+	server := &conn{gates: []*gate{p.inbound}, wake: make(chan struct{}, 1), peer: client}
 	client.peer, p.conns[server] = server, true
 	p.backlog <- server
 	return client, nil
@@ -92,9 +92,7 @@ func (p *port) reset() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for server := range p.conns {
-		for _, c := range []*conn{server, server.peer} {
-			c.change(func() { c.unread, c.end = nil, c.broken("read") })
-		}
+		server.reset()
 	}
 	clear(p.conns)
 }
@@ -123,10 +121,10 @@ func (p *port) Addr() net.Addr { return &net.TCPAddr{} }
 // A conn is one end of a connection whose writes never block.
 type conn struct {
 	peer *conn
-	gate *gate // holds back what this end is sent
 	wake chan struct{}
 
 	mu       sync.Mutex
+	gates    []*gate // hold back what this end is sent
 	unread   []byte
 	arrives  time.Time
 	end      error // follows unread
@@ -144,9 +142,27 @@ func (c *conn) change(f func()) {
 	}
 }
 
+func (c *conn) reset() {
+	for _, end := range []*conn{c, c.peer} {
+		end.change(func() { end.unread, end.end = nil, end.broken("read") })
+	}
+}
+
+// held returns nil unless one of c's gates is shut.
+func (c *conn) held() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, g := range c.gates {
+		if opened := g.waiter(); opened != nil {
+			return opened
+		}
+	}
+	return nil
+}
+
 func (c *conn) Read(p []byte) (int, error) {
 	for {
-		held := c.gate.waiter()
+		held := c.held()
 		n, until, err := c.take(p, held != nil)
 		if n > 0 || err != nil || len(p) == 0 {
 			return n, err

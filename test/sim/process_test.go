@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,10 +41,12 @@ type process struct {
 	frozen, noStore, noCatalog gate
 	noPuts, noGets             gate
 	fromClients, towardClients gate
+	fromPeers, towardPeers     gate
 
 	mu    sync.Mutex
 	cuts  int
 	traps []*trap
+	peers []*conn // an end of each connection between its writer or sequencer and another's
 }
 
 // A trap springs just before or just after one call to the catalog or the store.
@@ -145,7 +148,45 @@ func (p *process) cutCatalog() (mend func()) {
 }
 
 func (p *process) pause() (resume func()) {
-	return all(p.frozen.shut(), p.cutCatalog(), p.noStore.shut(), p.fromClients.shut(), p.towardClients.shut())
+	return all(p.frozen.shut(), p.cutCatalog(), p.noStore.shut(), p.fromClients.shut(), p.towardClients.shut(), p.fromPeers.shut(), p.towardPeers.shut())
+}
+
+// dialPeer connects p's writer to another broker's sequencer. The faults of either process act on that.
+func (p *process) dialPeer(ctx context.Context, address string) (net.Conn, error) {
+	dialed, err := p.world.brokerDialer(p)(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	c, _ := dialed.(*conn)
+	host, _, _ := net.SplitHostPort(address)
+	p.addPeer(c)
+	for _, n := range p.world.brokers() {
+		if n.name == host {
+			n.process().addPeer(c.peer)
+		}
+	}
+	return c, nil
+}
+
+// addPeer takes p's own end of a connection.
+func (p *process) addPeer(c *conn) {
+	c.change(func() { c.gates = append(c.gates, &p.fromPeers) })
+	c.peer.change(func() { c.peer.gates = append(c.peer.gates, &p.towardPeers) })
+	p.mu.Lock()
+	p.peers = append(p.peers, c)
+	p.mu.Unlock()
+	if p.dead.Load() {
+		p.resetPeers()
+	}
+}
+
+func (p *process) resetPeers() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.peers {
+		c.reset()
+	}
+	p.peers = nil
 }
 
 func (p *process) kill() {
@@ -159,6 +200,7 @@ func (p *process) closePorts() {
 		_ = port.Close()
 		port.reset()
 	}
+	p.resetPeers()
 }
 
 // newClock has the store and the catalog tell the true time, whatever the process's own clock says.

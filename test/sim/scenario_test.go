@@ -42,6 +42,8 @@ type scenario struct {
 	Holes bool
 	// WriterEvents, if set, has only as many brokers write as the load needs.
 	WriterEvents int
+	// LoseCatalogAt, if set, is how far into the traffic the whole catalog is lost, to be restored.
+	LoseCatalogAt time.Duration
 
 	topics []larkfield.Topic
 	faults []fault
@@ -114,6 +116,9 @@ func simulate(s *scenario) (*world, error) {
 	}
 	if s.Holes {
 		w.addHoles(&config)
+	}
+	if s.LoseCatalogAt > 0 {
+		config.During = w.tormentAndLoseCatalog
 	}
 	if s.Typed {
 		config.Registry = front

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -21,9 +22,13 @@ const writeOnce verify.Promise = "write-once"
 type watchedStore struct {
 	*objstore.Memory
 	world *world
+	// unswept has every segment that was ever stored, since an audit's image may be older than the sweep's.
+	unswept *objstore.Memory
 }
 
-func newWatchedStore(w *world) *watchedStore { return &watchedStore{objstore.NewMemory(), w} }
+func newWatchedStore(w *world) *watchedStore {
+	return &watchedStore{Memory: objstore.NewMemory(), world: w, unswept: objstore.NewMemory()}
+}
 
 func folderOf(name string) string {
 	folder, _, _ := strings.Cut(name, "/")
@@ -35,7 +40,10 @@ func (s *watchedStore) Put(ctx context.Context, name string, data []byte) error 
 		s.world.violate(writeOnce, "%s was overwritten", name)
 	}
 	s.world.count("put "+folderOf(name), 1)
-	return s.Memory.Put(ctx, name, data)
+	if err := s.Memory.Put(ctx, name, data); err != nil || folderOf(name) != segment.Folder || s.world.LoseCatalogAt == 0 {
+		return err
+	}
+	return s.unswept.Put(context.WithoutCancel(ctx), name, data)
 }
 
 func (s *watchedStore) Delete(ctx context.Context, names ...string) error {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -50,6 +51,9 @@ type world struct {
 	lives   sync.WaitGroup
 	abort   context.CancelFunc // ends the run
 
+	catalogLost atomic.Bool
+	restoring   atomic.Bool // no node may start
+
 	mu         sync.Mutex
 	diary      []string
 	violations []verify.Violation
@@ -70,6 +74,9 @@ type node struct {
 func newWorld(s *scenario) *world {
 	w := &world{scenario: s, began: time.Now(), catalog: catalog.NewMemory(), tally: tally{}}
 	w.link = w.catalog
+	if s.LoseCatalogAt > 0 {
+		w.link = newAuditedCatalog(w)
+	}
 	w.store = newWatchedStore(w)
 	if s.DamageEvery > 0 {
 		w.vandal = w.newVandal()
@@ -91,20 +98,12 @@ func (w *world) runBroker(ctx context.Context, n *node, p *process) error {
 		Self:       route.Broker{ID: n.id, Host: n.name, Port: 9092, HTTPPort: int32(must(strconv.Atoi(httpPort)))},
 		RawCatalog: catalogDoor{p.catalog, p}, Store: p.store,
 		Engines:  objstore.S3Config{Bucket: bucket, Endpoints: []string{"http://store"}},
-		DialPeer: w.relayDialer(p), DialHelper: w.helperDialer(p),
+		DialPeer: p.dialPeer, DialHelper: w.helperDialer(p),
 		Kafka: p.ports[kafkaPort], HTTP: p.ports[httpPort],
 		MemoryBytes: 512 << 20, GroupRetention: time.Hour, Codec: segment.MinLZ,
 		FlushAfter: w.FlushAfter, CheckpointEntries: w.CheckpointEntries, MaxBacklog: w.MaxBacklog, DelegateBytes: w.DelegateBytes,
 		WriterEvents: w.WriterEvents, Now: p.clock.Now, Logger: p.logger(),
 	}).Run(ctx)
-}
-
-// relayDialer is nil for odd seeds, in which brokers race for every lane that they share.
-func (w *world) relayDialer(p *process) func(context.Context, string) (net.Conn, error) {
-	if w.Seed%2 == 1 {
-		return nil
-	}
-	return w.brokerDialer(p)
 }
 
 func (w *world) helperDialer(p *process) func(context.Context, string) (net.Conn, error) {
@@ -158,7 +157,7 @@ func (w *world) spawn(n *node, seed uint64) *process {
 func (w *world) revive(n *node, old *process) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.current == old {
+	if n.current == old && !w.restoring.Load() {
 		n.starts++
 		n.current = w.spawn(n, w.Seed<<16+uint64(n.id)<<8+n.starts)
 	}
@@ -220,6 +219,9 @@ func (w *world) violate(promise verify.Promise, format string, args ...any) {
 
 func (w *world) record(v verify.Violation) {
 	if *until != "" && !slices.Contains(strings.Split(*until, ","), string(v.Promise)) {
+		return
+	}
+	if w.catalogLost.Load() && slices.Contains(undoneByARestore, v.Promise) {
 		return
 	}
 	w.note("VIOLATION %s: %s", v.Promise, v.Detail)
