@@ -23,7 +23,7 @@ import (
 //     one long queue, and each replacement would go to the back of it. Only the
 //     call's deadline is unconditional.
 //  4. An urgent call starts its first hedge at once, as a twin, while most calls
-//     are quick and free of errors (strain.go).
+//     are quick and free of errors (strain.go, uplink.go).
 const (
 	// After attemptTimeout an attempt is overdue, and callTimeout ends a call
 	// without a success. Both grow with the request's size.
@@ -84,6 +84,7 @@ type hedger struct {
 	metrics *metrics
 	latency latencies
 	strain  strain
+	uplink  uplink
 	queue   *queue
 
 	hedges, replacements budget
@@ -103,7 +104,8 @@ func (h *hedger) longQueue() bool {
 
 // payForHedge reports whether a call that has had so many hedges may have one more.
 func (h *hedger) payForHedge(c *call, before int) bool {
-	if h.longQueue() || c.bulk && h.bulkHedges.overdrawn() || !h.hedges.spend(before) {
+	queued := h.longQueue() || h.uplink.explains(c)
+	if queued || c.bulk && h.bulkHedges.overdrawn() || !h.hedges.spend(before) {
 		return false
 	}
 	if c.bulk {
@@ -176,11 +178,12 @@ type call struct {
 	bulk     bool  // its hedges are paid for in bytes too
 	began    time.Time
 	failures int
+	winner   reason // once it has succeeded
 }
 
-func (c *call) troubled() bool {
-	return c.failures > 0 || time.Since(c.began) > troubledNominals*nominal(c.bytes)
-}
+func (c *call) isSlow() bool { return time.Since(c.began) > troubledNominals*nominal(c.bytes) }
+
+func (c *call) troubled() bool { return c.failures > 0 || c.isSlow() }
 
 // race calls send, several times at once if need be, until it succeeds. size is how
 // many bytes an attempt is expected to move. The attempts that are left over are
@@ -201,6 +204,11 @@ func race[T any](ctx context.Context, h *hedger, op Op, size int64, send func(co
 	switch priority := priorityOf(ctx); {
 	case priority != background:
 		room := h.strain.begin(asked)
+		if op == OpPut {
+			linkHasRoom := h.uplink.begin(c)
+			defer func() { h.uplink.end(c, err == nil) }()
+			room = room && linkHasRoom
+		}
 		wantsTwin := priority == urgent && size <= maxTwinBytes
 		c.twinned = wantsTwin && room
 		if wantsTwin && !room {
@@ -273,7 +281,8 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 		case r := <-results:
 			running--
 			if r.err == nil {
-				h.succeeded(c, r.why)
+				c.winner = r.why
+				h.succeeded(c)
 				return r.value, nil
 			}
 			if final, ok := errors.AsType[finalError](r.err); ok {
@@ -316,20 +325,20 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 }
 
 // succeeded learns from a call, and from which of its attempts has won.
-func (h *hedger) succeeded(c *call, winner reason) {
+func (h *hedger) succeeded(c *call) {
 	earned := hedgeEarned
 	if c.troubled() {
 		earned = troubledHedgeEarned
 	}
 	h.bulkHedges.earn(min(earned, bulkEarned) * float64(c.bytes))
-	if winner == whyHedge && c.bulk {
+	if c.winner == whyHedge && c.bulk {
 		h.bulkHedges.earn(float64(c.bytes))
 	}
-	if winner == whyHedge {
+	if c.winner == whyHedge {
 		earned++
 	}
 	h.hedges.earn(earned)
-	h.retries.note(winner, true)
+	h.retries.note(c.winner, true)
 	if c.failures == 0 {
 		h.latency.observe(c, time.Since(c.began))
 	}
