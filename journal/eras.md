@@ -43,4 +43,6 @@ In virtual time, of 240 nodes that start at once one rolls forward, and one agai
 - That a commit which was under way in a paused node is harmless. If it is an opener, and lands in an outside etcd that was put back, it takes the position of an
   acknowledged claim, and looks exactly like a cut. Its deadline is now set before the node last checks for doubts.
 - That a claim of a later era proves a put-back. A slow node sees those whenever another has finished first. It seals only if the era has still not moved on.
+- That a paused node knows nothing from after its pause. Its watch's messages wait in its socket. One that had heard of a later generation could write nothing,
+  not even to end the era, and waited for ever. It now stops, and starts afresh.
 - That a band with claims and no entries has lost them. Its topics may have been deleted.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,11 +49,11 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 		r.log.Warn("cannot read the claims of some segments; going on without them", "error", fmt.Sprintf("%.1000v", errors.Join(found.Unreadable...)))
 	}
 	// The topics are read after the heads, so they show every deletion that has taken a band's entries away.
-	registry, err := topic.Open(ctx, r.cluster.Catalog(), r.cluster, r.log)
+	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, topic.Keys)
 	if err != nil {
 		return err
 	}
-	topics := registry.Current()
+	topics := topic.ReadableSet(view.Ranges[0])
 
 	var lacking [][]*lane.BandEntry
 	for band, sequel := range found.Bands {
@@ -70,7 +71,8 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 		return nil
 	}
 	err = commitClaims(ctx, lacking, func(ctx context.Context, part catalog.Part) error {
-		_, err := commit(ctx, anchor.Horizon, catalog.Txn{If: append(part.If, topics.Guard()), Then: part.Then})
+		// The horizon stands still between two eras, so there is no need to compare it.
+		_, err := commit(ctx, cluster.NoObjects, catalog.Txn{If: append(part.If, topics.Guard()), Then: part.Then})
 		return err
 	})
 	if err != nil {
@@ -81,16 +83,17 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 
 // readAnchor also returns the bands whose newest entry is damaged. Those serve nothing until a repair.
 func (r roller) readAnchor(ctx context.Context, era cluster.Era) (_ claims.Anchor, damaged map[lane.Band]bool, _ error) {
-	// The horizon stands still between two eras.
-	fence, err := r.cluster.Fence(ctx)
+	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, catalog.Key(cluster.CheckedHorizonKey), cluster.Keys)
 	if err != nil {
 		return claims.Anchor{}, nil, err
 	}
+	// Too high a horizon would overlook claims, and too low a one would adopt some whose blocks are being deleted.
+	horizon := cmp.Or(cluster.DecodeCheckedHorizon(view.First(0)), cluster.DecodeFence(view.Ranges[1]).Horizon)
 	newest, err := lastOfEachBand(ctx, r.cluster.Catalog(), 1, false)
 	if err != nil {
 		return claims.Anchor{}, nil, err
 	}
-	anchor := claims.Anchor{Era: era, Horizon: fence.Horizon, Heads: map[lane.Band]claims.Head{}}
+	anchor := claims.Anchor{Era: era, Horizon: horizon, Heads: map[lane.Band]claims.Head{}}
 	damaged = map[lane.Band]bool{}
 	for _, item := range newest {
 		if e, err := lane.DecodeBandItem(item); err == nil {

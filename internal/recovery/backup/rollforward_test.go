@@ -187,6 +187,9 @@ func TestWhatIsDeletedOrDamagedKeepsNoNodeFromRollingForward(t *testing.T) {
 		"its newest entry is damaged": func(c *claimer, _ *topic.Registry) {
 			c.write(c.member, catalog.Put(c.band.Key(c.tip.Position), []byte("damaged")))
 		},
+		"a topic is damaged": func(c *claimer, _ *topic.Registry) {
+			c.write(c.member, catalog.Put(topic.Key("t").Start, []byte("damaged")))
+		},
 		"a trailer is damaged": func(c *claimer, _ *topic.Registry) {
 			must(0, c.store.Put(c.ctx, c.tip.Object(), []byte("damaged")))
 		},

@@ -48,6 +48,7 @@ type eraKeys struct {
 	rolling, question catalog.Item
 	answer            catalog.Revision
 	move              catalog.Item
+	generation        Generation
 	sealed            bool
 	// restartedAt is the revision of IncarnationKey, and foundedAt that of IdentityKey.
 	restartedAt, foundedAt catalog.Revision
@@ -66,6 +67,8 @@ func decodeEraKeys(items []catalog.Item) (k eraKeys) {
 			k.answer = item.Revision
 		case MoveKey:
 			k.move = item
+		case generationKey:
+			k.generation = decodeGeneration(item.Value)
 		case SealKey:
 			k.sealed = true
 		case IncarnationKey:

@@ -282,6 +282,26 @@ func TestACatalogThatLacksProvenEntriesIsSealed(t *testing.T) {
 	})
 }
 
+// A paused node finds the later generation in its socket, so no read or commit has told it of a later revision.
+func TestANodeThatHasWatchedALaterGenerationStops(t *testing.T) {
+	forEachFleet(t, func(t *testing.T, f *fleet) {
+		m := f.start(1)
+		old := catalogtest.Copy(t, f.address.current())
+		compactor := succeeded(Join(t.Context(), f.address, f.store))
+		succeeded(compactor.Advance(t.Context(), succeeded(compactor.Fence(t.Context())), 0))
+		time.Sleep(Tick / 2)
+		catalogtest.BusyNeighbour(t, old)
+		f.address.at.Store(old)
+		f.restartCatalog()
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := m.Catalog().Read(ctx, catalog.Latest); !errors.Is(err, ErrReplaced) {
+			t.Errorf("a read got %v", err)
+		}
+	})
+}
+
 func TestNothingIsAppendedInAnEraUntilAnImageHasIt(t *testing.T) {
 	forEachFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)

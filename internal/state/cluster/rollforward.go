@@ -131,7 +131,7 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	if err := c.settle(ctx, toServe); err != nil {
 		return err
 	}
-	lapse, began := c.doubts.countLapses(), time.Now()
+	lapse, generation, began := c.doubts.countLapses(), c.Generation(), time.Now()
 	keys, revision, err := c.readEraKeys(ctx)
 	if err != nil || c.doubts.countLapses() != lapse {
 		return err // the answer may be from before the newest lapse
@@ -143,6 +143,10 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	if sign := max(keys.begun, keys.rolling.Revision, keys.answer); sign != q.sign {
 		q.sign = sign
 		q.signAt = time.Now()
+	}
+
+	if err := c.verifyGeneration(generation, keys.generation); err != nil {
+		return err
 	}
 
 	answered := q.question != 0 && keys.answer > q.question
@@ -167,6 +171,17 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	return nil
 }
 
+// verifyGeneration stops a node whose watch has told it of a later one than the catalog has. The fence would refuse
+// all its writes, those that clear a lapse too. It seals nothing, since a generation has no checksum.
+func (c *Cluster) verifyGeneration(known, read Generation) error {
+	if read >= known {
+		return nil
+	}
+	err := fmt.Errorf("the generation has fallen from %d to %d: %w", known, read, ErrReplaced)
+	c.stop(err)
+	return err
+}
+
 // nobodyCanAnswer reports whether a question would only lose time.
 func (c *Cluster) nobodyCanAnswer(keys eraKeys) bool {
 	lastSign := max(keys.begun, keys.answer, keys.foundedAt)
@@ -175,7 +190,7 @@ func (c *Cluster) nobodyCanAnswer(keys eraKeys) bool {
 
 var eraRanges = []catalog.Range{
 	catalog.Key(EraKey), catalog.Key(rollingKey), catalog.Key(questionKey), catalog.Key(answerKey),
-	catalog.Key(MoveKey), catalog.Key(SealKey), catalog.Key(IncarnationKey), catalog.Key(IdentityKey),
+	catalog.Key(MoveKey), catalog.Key(SealKey), catalog.Key(IncarnationKey), catalog.Key(IdentityKey), catalog.Key(generationKey),
 }
 
 func (c *Cluster) readEraKeys(ctx context.Context) (eraKeys, catalog.Revision, error) {
@@ -249,10 +264,7 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	}
 	switch {
 	case errors.Is(err, ErrLacksEntries):
-		c.void.Store(true)
-		err = errors.Join(err, c.seal(ctx))
-		c.stop(err)
-		return err
+		return c.abandon(ctx, err)
 	case errors.Is(err, catalog.ErrConflict), errors.Is(err, errLapsed):
 		return nil // the next read tells what is left to do
 	case err != nil:

@@ -121,8 +121,13 @@ func (c *Cluster) wentBack(ctx context.Context, known catalog.Revision) error {
 // condemn stops this node, and seals the catalog. Otherwise that would catch up
 // with the known revision in time, and nothing would give it away.
 func (c *Cluster) condemn(ctx context.Context, now, known catalog.Revision) error {
+	return c.abandon(ctx, fmt.Errorf("the catalog is at revision %d, but it has been at %d: %w", now, known, ErrMismatch))
+}
+
+// abandon is condemn for any proof.
+func (c *Cluster) abandon(ctx context.Context, proof error) error {
 	c.void.Store(true)
-	err := fmt.Errorf("the catalog is at revision %d, but it has been at %d: %w", now, known, errors.Join(ErrMismatch, c.seal(ctx)))
+	err := errors.Join(proof, c.seal(ctx))
 	c.stop(err)
 	return err
 }

@@ -76,6 +76,9 @@ func NewSet(items []catalog.Item) (*Set, error) {
 	return s, nil
 }
 
+// ReadableSet is NewSet that does without the topics which cannot be read.
+func ReadableSet(items []catalog.Item) *Set { return new(Set).next(items) }
+
 // next decodes what it can of items. A topic that has not changed keeps its pointer.
 func (s *Set) next(items []catalog.Item) *Set {
 	n := &Set{
