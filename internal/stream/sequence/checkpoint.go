@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
@@ -192,18 +193,22 @@ func (t *tenure) takeImages(d *draft) {
 	if !ready {
 		return
 	}
+	if slices.ContainsFunc(d.base.Checkpoints[:], func(c *lane.Checkpoint) bool { return c.Position > t.committed.Position }) {
+		t.startOver() // another sequencer made it
+		return
+	}
+	// Claims wait meanwhile.
+	var images sync.WaitGroup
 	for i, base := range d.base.Checkpoints {
-		l := &t.lanes[i]
 		d.lanes[i].Image = nil
-		if base.Position > t.committed.Position {
-			t.startOver() // another sequencer made it
-			return
-		}
-		if l.loaded {
-			l.state.Adopt(base)
-			d.lanes[i].Image = l.state.Image(base)
+		if l := &t.lanes[i]; l.loaded {
+			images.Go(func() {
+				l.state.Adopt(base)
+				d.lanes[i].Image = l.state.Image(base)
+			})
 		}
 	}
+	images.Wait()
 	d.position = t.tip().Position
 	t.remake = false
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
 )
 
@@ -338,6 +339,14 @@ func TestAnOfferThatIsSentAgainIsRefusedIfNothingTellsItsFate(t *testing.T) {
 	})
 }
 
+func TestADeposedSequencerCannotFillAPositionThatWasTrimmed(t *testing.T) {
+	play(t, func(_ *testing.T, a, b *puppet) {
+		trimAfterOffer(a, b)
+		b.send(b.put(b.offer(batch(8, 0))))
+		b.wantNoResult()
+	})
+}
+
 func TestAnOfferThatWasHeldUpWhileTheBandWasElsewhereIsIgnored(t *testing.T) {
 	play(t, func(t *testing.T, a, b *puppet) {
 		heldUp := a.newOffer(batch(record.NoProducer, -1))
@@ -481,4 +490,22 @@ func TestEventsOfADeletedTopicAreNotConfirmed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its PUT seems to fail, and lands. So a restore would adopt the claim.
+func TestABatchThatHasAClaimIsNeverSaidNotToBeWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		b := r.start(1, defaults)
+		orders := b.create("orders", 1)
+		must(0, b.produce(event(orders, 0, record.NoProducer, 0)).Err)
+		b.store.SetFaults(objstore.Faults{FailAfter: 1})
+		got := b.produce(event(orders, 0, record.NoProducer, 1))
+
+		era, _ := b.cluster.CurrentEra()
+		adopted := must(claims.Follow(t.Context(), r.store, claims.Anchor{Era: era})).Bands[0].Entries
+		if len(adopted) != 2 || !errors.Is(got.Err, ingest.ErrUnknown) {
+			t.Errorf("a restore has %d batches, and the second got %v", len(adopted), got.Err)
+		}
+	})
 }
