@@ -1,4 +1,6 @@
-# Open: a broker's commits grow with its partitions
+# A broker's commits grew with its partitions
+
+**Fixed** by one entry for a band. A [sequencer's](sequencer.md) transaction takes 96 bands, which are 30,720 partitions, or 1 MiB. The test is now an ordinary one.
 
 **How it shows.** Promise 52 says that catalog commits grow with brokers, and not with partitions. At 10,000 events/s, 20,000 partitions took 2,451 commits of the brokers where 200 took 551. They took no more segments.
 

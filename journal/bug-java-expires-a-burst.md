@@ -1,4 +1,6 @@
-# A Java producer on its defaults fails part of a large burst to one partition (open)
+# A Java producer on its defaults fails part of a large burst to one partition
+
+**Fixed** by [claims](sequencer.md): an acknowledgement waits for one PUT. The simulation's test passes with PUTs of 100 to 200 ms. On a store that takes over about 0.25 s the limit below is back.
 
 **How it shows.** Java 4.4.0 sends 50,000 events of 620 bytes to a topic of one partition, on a healthy cluster. After two minutes a third fail with `TimeoutException: Expiring N record(s)`.
 Nothing that was acknowledged is lost, and a few of the failed events are stored. Found by an independent tester of the clients.

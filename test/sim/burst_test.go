@@ -38,17 +38,10 @@ func TestAJavaProducerDeliversAFullBufferToOnePartitionInTime(t *testing.T) {
 		}
 		perBatch := time.Since(began) / sampled
 
-		verdict := func(batchSize int) error {
-			if takes := perBatch * time.Duration(bufferMemory/batchSize); takes > deliveryTimeout {
-				return fmt.Errorf("with batch.size=%d a full buffer takes %v", batchSize, takes)
-			}
-			return nil
+		const batchSize = 16 << 10 // the default
+		if takes := perBatch * (bufferMemory / batchSize); takes > deliveryTimeout {
+			t.Errorf("a full buffer takes %v", takes)
 		}
-		const advised, byDefault = 256 << 10, 16 << 10
-		if err := verdict(advised); err != nil {
-			t.Error(err)
-		}
-		knownbug.Shows(t, verdict(byDefault))
 	})
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/tier"
@@ -94,11 +96,43 @@ func (w *world) tormentAndLoseCatalog(ctx context.Context) {
 		return
 	}
 	w.count("restores", 1)
+	w.noteStranded()
 	w.catalog = fresh
 	w.link = newAuditedCatalog(w)
 	w.restoring.Store(false)
 	w.restartAll(w.nodes)
 	w.torment(ctx)
+}
+
+// noteStranded finds the only offsets that a restore may skip: those that the lost catalog had not given out, up to
+// a stored claim that follows a missing one. The bucket cannot tell that from the loss of a committed segment.
+func (w *world) noteStranded() {
+	ctx := context.Background()
+	view := must(w.catalog.Read(ctx, catalog.Latest, catalog.Prefix(lane.BandPrefix), topic.Keys, cluster.Keys))
+	found := must(claims.Follow(ctx, w.store, anchorOf(ctx, w.catalog, cluster.DecodeEra(0, view.Ranges[2]))))
+	newest := map[lane.Band]*lane.BandEntry{}
+	for _, e := range must(lane.DecodeBandEntries(view.Ranges[0])) {
+		newest[e.Band] = e
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.stranded = map[place]bool{}
+	for _, t := range must(topic.NewSet(view.Ranges[1])).All() {
+		for partition := range t.Partitions {
+			id, slot := t.Place(partition)
+			for _, claim := range cmp.Or(found.Bands[id.Band()], &claims.Sequel{}).Stranded {
+				for offset := newest[id.Band()].Ends(id)[slot]; offset < claim.Ends(id)[slot]; offset++ {
+					w.stranded[place{t.Name, partition, int64(offset)}] = true
+				}
+			}
+		}
+	}
+}
+
+func (w *world) isStranded(topic string, partition int32, offset int64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.stranded[place{topic, partition, offset}]
 }
 
 func (w *world) restoreInto(fresh *catalog.Memory) error {
@@ -152,7 +186,8 @@ func (a *auditedCatalog) audit(ctx context.Context, e *lane.BandEntry) {
 		return
 	}
 	if cluster.Era(e.Era) != a.anchor.Era || len(a.since) >= auditSpan {
-		a.moveAnchor(ctx, cluster.Era(e.Era))
+		a.anchor = anchorOf(ctx, a.Memory, cluster.Era(e.Era))
+		a.since = nil
 	}
 	if e.Position <= a.anchor.Heads[e.Band].Position {
 		return
@@ -164,14 +199,16 @@ func (a *auditedCatalog) audit(ctx context.Context, e *lane.BandEntry) {
 	}
 }
 
-func (a *auditedCatalog) moveAnchor(ctx context.Context, era cluster.Era) {
-	a.anchor = claims.Anchor{Era: era, Heads: map[lane.Band]claims.Head{}}
-	a.since = nil
-	view := must(a.Read(ctx, catalog.Latest, catalog.Prefix(lane.BandPrefix), catalog.Key(cluster.CheckedHorizonKey)))
+// anchorOf returns that of an image which ends with each band's newest claim. Only later claims prove the openers since.
+func anchorOf(ctx context.Context, cat catalog.Reader, era cluster.Era) claims.Anchor {
+	view := must(cat.Read(ctx, catalog.Latest, catalog.Prefix(lane.BandPrefix), catalog.Key(cluster.CheckedHorizonKey)))
+	anchor := claims.Anchor{Era: era, Horizon: cluster.DecodeCheckedHorizon(view.First(1)), Heads: map[lane.Band]claims.Head{}}
 	for _, e := range must(lane.DecodeBandEntries(view.Ranges[0])) {
-		a.anchor.Heads[e.Band] = claims.HeadOf(e)
+		if _, some := anchor.Heads[e.Band]; !some || e.Kind == lane.KindClaim {
+			anchor.Heads[e.Band] = claims.HeadOf(e)
+		}
 	}
-	a.anchor.Horizon = cluster.DecodeCheckedHorizon(view.First(1))
+	return anchor
 }
 
 func (a *auditedCatalog) compare(found claims.Result) error {

@@ -95,7 +95,9 @@ var faults = []fault{
 	{"history-compacted", (*world).compactors, false, func(s strike) { s.world.catalog.Compact() }},
 	// Deleting a topic fails every commit that is under way.
 	{"topic-churn", (*world).brokers, false, func(s strike) {
-		s.during(s.create(topic.Spec{Name: fmt.Sprint("bystander-", s.random.Uint64()), Partitions: 1 + s.random.Int32N(30)}))
+		// The schedule begins again after a restore, which may have brought the topic back.
+		name := fmt.Sprint("bystander-", s.random.Uint64(), "-", s.catalogLost.Load())
+		s.during(s.create(topic.Spec{Name: name, Partitions: 1 + s.random.Int32N(30)}))
 	}},
 }
 

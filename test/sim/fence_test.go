@@ -37,7 +37,7 @@ var fences = []struct {
 }
 
 // keyKinds tell writes apart.
-var keyKinds = strings.Fields(`cluster/horizon producer-ids topics/ schemas/ access/ entry/ checkpoint/
+var keyKinds = strings.Fields(`cluster/horizon producer-ids topics/ schemas/ access/ band/ checkpoint/
 	table/ layout/ proposal/ groups/ routes/plan traffic/ weights/ pulse/ transcript/`)
 
 // A fenceProbe is a catalog that tries each write against each fence before it
@@ -126,8 +126,8 @@ func TestEveryKindOfWriteIsRefusedWhenFenced(t *testing.T) {
 		defer probe.mu.Unlock()
 		for what, kind := range map[string]string{
 			"a new generation": "cluster/horizon", "producer ids": "producer-ids", "a topic": "topics/", "a schema": "schemas/", "a user": "access/",
-			"an append": "entry/", "a checkpoint": "entry/ checkpoint/", "a layout": "layout/", "a proposal": "proposal/",
-			"a table's commit": "table/ proposal/", "DeleteRecords": "table/", "a deleted topic's keys": "entry/ checkpoint/ table/ layout/ proposal/",
+			"an append": "band/", "a checkpoint": "band/ checkpoint/", "a layout": "layout/", "a proposal": "proposal/",
+			"a table's commit": "table/ proposal/", "DeleteRecords": "table/", "a deleted topic's keys": "band/ checkpoint/ table/ layout/ proposal/",
 			"a group": "groups/", "the routing": "routes/plan", "traffic": "traffic/", "a band's weight": "weights/",
 			"the transcript": "transcript/", "a node's report": "pulse/",
 		} {

@@ -32,7 +32,7 @@ func (w *world) settle() {
 	if err != nil || report.Violations > 0 {
 		w.violate(sound, "%v %v", report.Found, err)
 	}
-	if !w.Holes && !w.AcceptLoss && !report.Holes.IsZero() {
+	if !w.Holes && !w.AcceptLoss && len(w.stranded) == 0 && !report.Holes.IsZero() {
 		w.violate(sound, "nobody asked for holes, and there are %v", report.Holes)
 	}
 	for cause, n := range report.Holes.All() {

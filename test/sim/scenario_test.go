@@ -119,6 +119,7 @@ func simulate(s *scenario) (*world, error) {
 	}
 	if s.LoseCatalogAt > 0 {
 		config.During = w.tormentAndLoseCatalog
+		config.MayBeHole = w.isStranded
 	}
 	if s.Typed {
 		config.Registry = front

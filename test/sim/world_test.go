@@ -58,6 +58,7 @@ type world struct {
 	diary      []string
 	violations []verify.Violation
 	tally      tally
+	stranded   map[place]bool // see noteStranded
 }
 
 // A node is a name, and the process that has it now.
