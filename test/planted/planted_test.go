@@ -3,11 +3,13 @@
 //
 //	Breaks: saved files-kept                        the simulation must report one of these promises,
 //	Seed: 26                                        going on from this seed, which has caught it before
+//	In: TestName                                    if this line is there, in that test of the simulation
 //
 //	Fails: ./internal/recovery/restore TestName     this test must fail
 package planted
 
 import (
+	"cmp"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,7 +26,7 @@ import (
 const maxSeeds = "2000"
 
 var (
-	breaksLines = regexp.MustCompile(`(?m)^Breaks: (.+)\nSeed: (\d+)$`)
+	breaksLines = regexp.MustCompile(`(?m)^Breaks: (.+)\nSeed: (\d+)(?:\nIn: (Test\w+))?$`)
 	failsLine   = regexp.MustCompile(`(?m)^Fails: (\S+) (Test\w+)$`)
 	violation   = regexp.MustCompile(`VIOLATION ([a-z-]+):`)
 	failedSeed  = regexp.MustCompile(`seed \d+ failed`)
@@ -46,7 +48,7 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 			fails := failsLine.FindStringSubmatch(string(text))
 			switch {
 			case breaks != nil:
-				requireViolation(t, bug, strings.Fields(breaks[1]), breaks[2])
+				requireViolation(t, bug, strings.Fields(breaks[1]), breaks[2], cmp.Or(breaks[3], "EveryPromise"))
 			case fails != nil:
 				requireFailure(t, bug, fails[1], fails[2])
 			default:
@@ -67,8 +69,8 @@ func testWith(t *testing.T, bug string, args ...string) string {
 	return string(output)
 }
 
-func requireViolation(t *testing.T, bug string, promises []string, seed string) {
-	output := testWith(t, bug, "-run=EveryPromise", "./test/sim", "-first", seed, "-seeds", maxSeeds, "-until", strings.Join(promises, ","))
+func requireViolation(t *testing.T, bug string, promises []string, seed, test string) {
+	output := testWith(t, bug, "-run="+test, "./test/sim", "-first", seed, "-seeds", maxSeeds, "-until", strings.Join(promises, ","))
 	for _, found := range violation.FindAllStringSubmatch(output, -1) {
 		if slices.Contains(promises, found[1]) {
 			t.Logf("%s was caught as %s: %s", bug, found[1], failedSeed.FindString(output))
