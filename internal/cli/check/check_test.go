@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"

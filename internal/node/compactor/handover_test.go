@@ -28,7 +28,7 @@ func TestBandThatMovesFinishesItsRoundAndStartsNoOther(t *testing.T) {
 		reading, began := context.WithTimeout(s.t.Context(), time.Minute)
 		defer began()
 		s.start(other).store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
-			if strings.HasPrefix(call.Name, segment.Folder) {
+			if readsBlock(call) {
 				began()
 				if err := backoff.Sleep(ctx, fold.Period/2); err != nil {
 					return err
@@ -70,4 +70,9 @@ func TestTakeoverWaitsOnlyForWhatIsLeftOfTheThreeSeconds(t *testing.T) {
 			s.t.Errorf("the next commit came after %v", gap)
 		}
 	})
+}
+
+// readsBlock is false for the looks at segments with which a node starts: a listing, and reads of one byte.
+func readsBlock(call objstore.Call) bool {
+	return call.Op == objstore.OpGet && call.Range.Length != 1 && strings.HasPrefix(call.Name, segment.Folder)
 }

@@ -3,12 +3,10 @@ package compactor
 import (
 	"cmp"
 	"context"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -143,7 +141,7 @@ func TestDrainedCompactorWorksOnlyIfNoOtherDoes(t *testing.T) {
 		time.Sleep(time.Second)
 		drained := s.start(owner)
 		drained.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-			if strings.HasPrefix(call.Name, segment.Folder) {
+			if readsBlock(call) {
 				s.t.Errorf("a drained compactor has touched %s", call.Name)
 			}
 			return do()

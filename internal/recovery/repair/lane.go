@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -266,6 +267,12 @@ func (l *laneLook) planHold() {
 }
 
 func (l *laneLook) install(ctx context.Context) error {
+	// Only now, since it takes seconds in which the sweep may take segments that tables could be mended from.
+	if l.mend.Appends() {
+		if err := l.catchUp(ctx); err != nil {
+			return inspect.UnreachableError{Err: err}
+		}
+	}
 	if err := l.keep(ctx, l.givenUp...); err != nil {
 		return err
 	}
@@ -274,6 +281,20 @@ func (l *laneLook) install(ctx context.Context) error {
 		return err
 	}
 	return l.withAccount(ctx, &l.done, func() error { return l.sendMend(ctx, generation) })
+}
+
+// catchUp has stored claims committed, if the catalog may have been put back. Once is enough for a run.
+func (r *run) catchUp(ctx context.Context) error {
+	if err := r.catchingUp.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.catchingUp.Release(1)
+	if r.caughtUp {
+		return nil
+	}
+	err := backup.CatchUp(ctx, r.cluster, r.Store, r.Logger)
+	r.caughtUp = err == nil
+	return err
 }
 
 // maxAppendTries bounds the races that one attempt may lose to the entries of the band's other lanes.

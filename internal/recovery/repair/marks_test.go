@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -144,9 +145,14 @@ func TestABackupVouchesForABucketThatHasLostItsLastImageAndSegment(t *testing.T)
 		s.grow(1)
 		must(0, recorder.Record(s.ctx))
 		segment := s.produce(1)
+		earlier := s.Store.Objects(backup.Folder)
 		must(0, recorder.Record(s.ctx))
-		images := s.Store.Objects(backup.Folder)
-		s.remove(segment, images[len(images)-1].Name)
+		s.remove(segment)
+		for _, image := range s.Store.Objects(backup.Folder) {
+			if !slices.Contains(earlier, image) {
+				s.remove(image.Name)
+			}
+		}
 		if _, err := repair.Run(s.ctx, s.config()); !errors.Is(err, cluster.ErrOldBucket) {
 			t.Fatal(err)
 		}

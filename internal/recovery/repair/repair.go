@@ -98,6 +98,8 @@ type run struct {
 	Config
 	cluster        *cluster.Cluster
 	catalog        catalog.Reader
+	catchingUp     *semaphore.Weighted // guards caughtUp
+	caughtUp       bool
 	store          inspect.Store
 	index          *index.Reader
 	snapshots      snapshot.Reader
@@ -152,6 +154,7 @@ func newRun(cfg Config) *run {
 		held: semaphore.NewWeighted(maxHeldBytes), rewriting: semaphore.NewWeighted(maxLoadedBytes), neededSpills: map[string]lane.ID{},
 	}
 	r.lossCause = hole.LostObject
+	r.catchingUp = semaphore.NewWeighted(1)
 	r.earlierEntries = catalog.NewFresh(r.readEarlierEntries)
 	r.uploader = readback.New("repair", store, cfg.Logger, nil)
 	r.entrySearch = catalog.NewFresh(func(ctx context.Context) ([]catalog.Item, error) {
@@ -185,7 +188,7 @@ func (r *run) run(ctx context.Context) error {
 	}
 	// Whatever a copy lacks would pass for lost, and whatever is written to it would be.
 	if !r.DryRun {
-		if err := backup.CatchUp(ctx, r.cluster, r.Store, r.Logger); err != nil {
+		if err := backup.VerifyNoCopy(ctx, r.cluster, r.Store); err != nil {
 			return err
 		}
 	}

@@ -271,9 +271,14 @@ func TestLanesOfDeletedTopicsAreDroppedAndThenCostNothing(t *testing.T) {
 
 		view, err := w.Catalog.Read(t.Context(), catalog.Latest, catalog.Prefix(lane.BandPrefix))
 		w.Must(err)
-		// Each has an opener and a claim.
-		if got, bands := len(view.Ranges[0]), len(index.BandsInUse(w.Topics.Current())); got != 2*bands {
-			t.Errorf("%d bands are in use, and %d entries are left", bands, got)
+		var left []lane.Band
+		for _, item := range view.Ranges[0] {
+			band, _, err := lane.ParseBandKey(item.Key)
+			w.Must(err)
+			left = append(left, band)
+		}
+		if got, want := slices.Compact(left), index.BandsInUse(w.Topics.Current()); !slices.Equal(got, want) {
+			t.Errorf("the bands %v are in use, and %v have entries", want, got)
 		}
 
 		var ranges int
