@@ -198,7 +198,7 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "create with an unknown codec", ask: create("u", 1, 1, "compression.type", "rar")},
 		{name: "create the offsets topic", ask: create("__consumer_offsets", 1, 1)},
 		{name: "create the metadata topic", ask: create("__cluster_metadata", 1, 1)},
-		{name: "create compacted", ask: create("compacted", 1, 1, "cleanup.policy", "compact"), differs: "INVALID_CONFIG -1"},
+		{name: "create compacted", ask: create("compacted", 1, 1, "cleanup.policy", "compact")},
 		{name: "create with a small limit", ask: create("small", 1, 1, "max.message.bytes", "70")},
 		{name: "describe", ask: describe("t")},
 		{name: "describe an unknown topic", ask: describe("u")},

@@ -118,9 +118,9 @@ func TestTopicsAreCreatedGrownAndDeleted(t *testing.T) {
 	expectError(t, "creating again", must(admin.CreateTopics(ctx, 2, 3, nil, "u")).Error(), kerr.TopicAlreadyExists)
 	expectError(t, "no partitions", must(admin.CreateTopics(ctx, 0, 3, nil, "v")).Error(), kerr.InvalidPartitions)
 	expectError(t, "no replicas", must(admin.CreateTopics(ctx, 1, 0, nil, "v")).Error(), kerr.InvalidReplicationFactor)
-	compacted := must(admin.CreateTopics(ctx, 1, 1, map[string]*string{"cleanup.policy": new("compact")}, "v"))["v"]
-	expectError(t, "compacted", compacted.Err, kerr.InvalidConfig)
-	expect(t, "it says why", strings.Contains(compacted.ErrMessage, "compacted topics are not supported"), true)
+	shredded := must(admin.CreateTopics(ctx, 1, 1, map[string]*string{"cleanup.policy": new("shred")}, "v"))["v"]
+	expectError(t, "an unknown policy", shredded.Err, kerr.InvalidConfig)
+	expect(t, "it says why", strings.Contains(shredded.ErrMessage, "must be compact, delete, or both"), true)
 
 	expectError(t, "validating growth", must(admin.ValidateUpdatePartitions(ctx, 9, "u")).Error(), nil)
 	expectError(t, "growing", must(admin.UpdatePartitions(ctx, 5, "u")).Error(), nil)
@@ -150,7 +150,7 @@ func TestSettingsAreDescribedAndAltered(t *testing.T) {
 	must(admin.AlterTopicConfigs(ctx, one(kadm.SetConfig, "retention.ms", "5"), "t"))
 	must(admin.AlterTopicConfigs(ctx, one(kadm.SetConfig, "max.message.bytes", "100"), "t"))
 	must(admin.ValidateAlterTopicConfigs(ctx, one(kadm.SetConfig, "retention.ms", "6"), "t"))
-	expectError(t, "appending compact", must(admin.AlterTopicConfigs(ctx, one(kadm.AppendConfig, "cleanup.policy", "compact"), "t"))[0].Err, kerr.InvalidConfig)
+	expectError(t, "appending an unknown policy", must(admin.AlterTopicConfigs(ctx, one(kadm.AppendConfig, "cleanup.policy", "shred"), "t"))[0].Err, kerr.InvalidConfig)
 	expect(t, "settings", given(), "max.message.bytes=100 retention.ms=5")
 	expectRefused(t, produced(ask[*kmsg.ProduceResponse](f.dial(), f.produce(batchOf(strings.Repeat("x", 100)))))[0], kerr.MessageTooLarge)
 
@@ -158,6 +158,11 @@ func TestSettingsAreDescribedAndAltered(t *testing.T) {
 	expect(t, "after deleting one", given(), "max.message.bytes=100")
 	must(admin.AlterTopicConfigsState(ctx, one(kadm.SetConfig, "table.lag.ms", "60000"), "t"))
 	expect(t, "after replacing all", given(), "table.lag.ms=60000")
+
+	must(admin.AlterTopicConfigs(ctx, one(kadm.AppendConfig, "cleanup.policy", "compact"), "t"))
+	expect(t, "after appending", given(), "cleanup.policy=delete,compact table.lag.ms=60000")
+	expectRefused(t, produced(ask[*kmsg.ProduceResponse](f.dial(), f.produce(batchOf("no key"))))[0], kerr.InvalidRecord)
+	must(admin.AlterTopicConfigs(ctx, one(kadm.DeleteConfig, "cleanup.policy", ""), "t"))
 
 	expect(t, "a broker has settings", len(must(admin.DescribeBrokerConfigs(ctx, 7))[0].Configs) > 0, true)
 	expectError(t, "altering a broker", must(admin.AlterBrokerConfigs(ctx, one(kadm.SetConfig, "num.partitions", "2"), 7))[0].Err, kerr.InvalidRequest)

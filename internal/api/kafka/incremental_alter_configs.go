@@ -3,7 +3,7 @@ package kafka
 // IncrementalAlterConfigs, versions 0 and 1.
 //
 //   - Only topics can be altered.
-//   - The one setting that is a list, cleanup.policy, can only hold "delete".
+//   - The one setting that is a list is cleanup.policy.
 
 import (
 	"context"
@@ -52,13 +52,20 @@ func alterConfig(config topic.Config, c kmsg.IncrementalAlterConfigsRequestResou
 		if c.Name != listSetting || c.Value == nil {
 			return refusal{kerr.InvalidConfig, "only a value of " + listSetting + " can be appended or subtracted"}
 		}
-		given := strings.Split(*c.Value, ",")
-		list := slices.DeleteFunc(strings.Split(config.Value(c.Name), ","), func(item string) bool { return slices.Contains(given, item) })
-		if c.Op == kmsg.IncrementalAlterConfigOpAppend {
-			list = append(list, given...)
+		list := listItems(config.Value(c.Name))
+		for _, item := range listItems(*c.Value) {
+			if c.Op == kmsg.IncrementalAlterConfigOpSubtract {
+				list = slices.DeleteFunc(list, func(held string) bool { return held == item })
+			} else if !slices.Contains(list, item) {
+				list = append(list, item)
+			}
 		}
 		config[c.Name] = strings.Join(list, ",")
 		return nil
 	}
 	return refusal{kerr.InvalidRequest, "unknown operation on " + c.Name}
+}
+
+func listItems(value string) []string {
+	return strings.FieldsFunc(value, func(r rune) bool { return r == ',' || r == ' ' })
 }

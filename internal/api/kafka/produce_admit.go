@@ -19,6 +19,7 @@ import (
 var (
 	errAcks      = refusal{kerr.InvalidRequiredAcks, "acks must be 0, 1 or -1"}
 	errInternal  = refusal{kerr.InvalidTopicException, "only brokers write to this topic"}
+	errKeyless   = refusal{kerr.InvalidRecord, "a compacted topic cannot accept a record without a key"}
 	errInflation = refusal{kerr.NotLeaderForPartition, "the request decompresses to too much; send this batch again"}
 )
 
@@ -48,6 +49,7 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 		return err
 	}
 	c.charge(r, len(r.body)+grownBytes)
+	p.refuseKeyless()
 
 	// The rest needs the producer's own connection, so the broker that has it has done that.
 	if p.Relayed {
@@ -123,6 +125,16 @@ func (p *produceCall) place(finder *topicFinder) {
 				b.Err = fmt.Errorf("%w: it has %d bytes, and the topic's %s is %d",
 					record.ErrTooLarge, len(b.Records), topic.MaxMessageBytes, maxBytes)
 			}
+		}
+	}
+}
+
+// refuseKeyless refuses the parsed batches for compacted topics in which a record has no key.
+func (p *produceCall) refuseKeyless() {
+	for i := range p.Batches {
+		b := &p.Batches[i]
+		if b.Err == nil && b.Keyless && b.Topic.Config.Compacts() {
+			b.Err = errKeyless
 		}
 	}
 }

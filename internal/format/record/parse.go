@@ -29,6 +29,7 @@ const NoProducer ProducerID = -1
 type Batch struct {
 	Producer ProducerID
 	Epoch    int16
+	Keyless  bool // a record has no key
 	Sequence int32
 	Count    int32
 
@@ -154,6 +155,7 @@ func (b *Batch) checkRecords() error {
 		if r.Headers.Count > MaxHeaders {
 			return fmt.Errorf("%w: record %d has more than %d headers", ErrTooLarge, i, MaxHeaders)
 		}
+		b.Keyless = b.Keyless || r.Key == nil
 		r.Timestamp += b.BaseTimestamp
 		b.MaxTimestamp = max(b.MaxTimestamp, r.Timestamp)
 		oldest = min(oldest, r.Timestamp)

@@ -52,12 +52,12 @@ const unlimited = "9223372036854775807"
 // commonSettings are described for every topic. They are in the order of their names.
 var commonSettings = []Setting{
 	{AckAfterTranscript, "true", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a third of a second more.", isBool},
-	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete", "compacted topics are not supported")},
+	{CleanupPolicy, PolicyDelete, "delete: events go by retention; compact: each key keeps only its last event, for ever; or both, as compact,delete.", isCleanupPolicy},
 	// A codec saves this topic's consumers bandwidth: three to four times by estimate, not measured. Off because it
 	// costs CPU for each reader, and some clients lack codecs. Set it where bandwidth is dear. See
 	// journal/late-consumers.md.
 	{CompressionType, "producer", "How batches are compressed for consumers. Producers' codecs are not kept, so producer means the broker's --fetch-codec.", isCodec},
-	{"delete.retention.ms", "86400000", noEffect, isNumber},
+	{DeleteRetentionMs, "86400000", "How long compaction keeps a tombstone after the events that it deletes have gone.", between(0, math.MaxInt64)},
 	{"file.delete.delay.ms", "60000", noEffect, isNumber},
 	{"flush.messages", "1", noEffect, isNumber},
 	{"flush.ms", "0", noEffect, isNumber},
@@ -92,14 +92,14 @@ var rareSettings = []Setting{
 	{"leader.replication.throttled.replicas", "", noEffect, anything},
 	{"local.retention.bytes", "-2", noEffect, isNumber},
 	{"local.retention.ms", "-2", noEffect, isNumber},
-	{"max.compaction.lag.ms", unlimited, noEffect, isNumber},
+	{MaxCompactionLagMs, unlimited, "How long after its commit an event is due for compaction, whatever the dirty ratio.", between(1, math.MaxInt64)},
 	{"message.downconversion.enable", "true", noEffect, isFlag},
 	{"message.format.version", "3.0-IV1", noEffect, anything},
 	{"message.timestamp.after.max.ms", unlimited, "Timestamps are not checked. Kafka's default, 3600000, is accepted and has no effect.", isUncheckedFuture},
 	{"message.timestamp.before.max.ms", unlimited, "Only no limit: timestamps are not checked.", isUnchecked},
 	{"message.timestamp.difference.max.ms", unlimited, "Only no limit: timestamps are not checked.", isUnchecked},
-	{"min.cleanable.dirty.ratio", "0.5", noEffect, isRatio},
-	{"min.compaction.lag.ms", "0", noEffect, isNumber},
+	{MinCleanableDirtyRatio, "0.5", "Compaction begins when this share of the stored bytes has not been compacted yet.", isRatio},
+	{MinCompactionLagMs, "0", "How long after its commit an event is safe from compaction.", between(0, math.MaxInt64)},
 	{"preallocate", "false", noEffect, isFlag},
 	{"remote.copy.lag.bytes", "-1", noEffect, isNumber},
 	{"remote.copy.lag.ms", "0", noEffect, isNumber},
@@ -112,7 +112,7 @@ var rareSettings = []Setting{
 
 func anything(string) error { return nil }
 
-// isNumber, isFlag and isRatio check values that Tarn never reads, as leniently as Kafka does.
+// isNumber, isFlag and isRatio check values as leniently as Kafka does.
 func isNumber(value string) error {
 	if _, err := strconv.ParseInt(strings.TrimSpace(value), 10, 64); err != nil {
 		return errors.New("must be a whole number")
@@ -251,6 +251,9 @@ func (c Config) ValidateAfter(old Config) error {
 			return fmt.Errorf("%w: %s %v", ErrInvalidConfig, name, err)
 		}
 	}
+	if err := c.validateCompaction(); err != nil {
+		return err
+	}
 	if c.TableRetention() < c.Retention() {
 		return fmt.Errorf("%w: %s must be at least %s, since the table holds the stream's only copy",
 			ErrInvalidConfig, TableRetentionMs, RetentionMs)
@@ -293,7 +296,12 @@ func (c Config) duration(name string) time.Duration {
 func (c Config) AcksAfterTranscript() bool { return c[AckAfterTranscript] != "false" }
 
 // Retention is how long the stream keeps an event.
-func (c Config) Retention() time.Duration { return c.duration(RetentionMs) }
+func (c Config) Retention() time.Duration {
+	if !c.Expires() {
+		return Forever
+	}
+	return c.duration(RetentionMs)
+}
 
 // TableRetention is how long the table keeps an event.
 func (c Config) TableRetention() time.Duration {
