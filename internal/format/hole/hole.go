@@ -59,32 +59,34 @@ func (c Cause) String() string {
 //
 // It is a value that can be compared with ==. It takes one word, because every
 // run in every cache has one, and nearly all of them are zero.
-type Counts struct{ handle unique.Handle[tally] }
+type Counts struct{ handle unique.Handle[Tally] }
 
-// A tally is indexed by Cause. Its element for None is always zero.
-type tally [Last + 1]int64
+// A Tally is indexed by Cause. Its element for None is always zero.
+// Making a Counts takes a look-up, so whoever counts holes one by one uses this.
+type Tally [Last + 1]int64
 
-func (t tally) counts() Counts {
-	if t == (tally{}) {
+// Counts returns the same holes as a Counts.
+func (t Tally) Counts() Counts {
+	if t == (Tally{}) {
 		return Counts{}
 	}
 	return Counts{unique.Make(t)}
 }
 
-func (c Counts) tally() tally {
+func (c Counts) tally() Tally {
 	if c.IsZero() {
-		return tally{}
+		return Tally{}
 	}
 	return c.handle.Value()
 }
 
 // Count returns n holes of one cause. For None it returns no holes.
 func Count(cause Cause, n int64) Counts {
-	var t tally
+	var t Tally
 	if cause != None {
 		t[cause] = n
 	}
-	return t.counts()
+	return t.Counts()
 }
 
 // IsZero reports whether there are no holes.
@@ -124,7 +126,7 @@ func (c Counts) Plus(more Counts) Counts {
 	for cause, n := range more.All() {
 		sum[cause] += n
 	}
-	return sum.counts()
+	return sum.Counts()
 }
 
 // Minus returns the holes of c that are not among some. It returns false if c
@@ -140,7 +142,7 @@ func (c Counts) Minus(some Counts) (Counts, bool) {
 		}
 		rest[cause] -= n
 	}
-	return rest.counts(), true
+	return rest.Counts(), true
 }
 
 // String returns a list like "3 lost_object, 20 compacted".
@@ -170,7 +172,7 @@ func (c *Counts) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &byName); err != nil {
 		return err
 	}
-	var t tally
+	var t Tally
 	for name, n := range byName {
 		cause := slices.Index(names[:], name)
 		if cause <= int(None) || n < 0 || n > maxOfOneCause {
@@ -178,6 +180,6 @@ func (c *Counts) UnmarshalJSON(text []byte) error {
 		}
 		t[cause] = n
 	}
-	*c = t.counts()
+	*c = t.Counts()
 	return nil
 }

@@ -61,11 +61,11 @@ func readCounts(r *envelope.Reader) Counts {
 	if causes&^knownCauses != 0 {
 		r.Fail()
 	}
-	var t tally
+	var t Tally
 	for cause := LostObject; cause <= Last; cause++ {
 		if causes&(1<<cause) != 0 {
 			t[cause] = r.AtMost(maxOfOneCause)
 		}
 	}
-	return t.counts()
+	return t.Counts()
 }

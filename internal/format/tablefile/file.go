@@ -9,6 +9,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/hole"
 )
 
 // habitGroups is for how many page groups a habit lasts. None outlasts its file.
@@ -31,6 +32,7 @@ type file struct {
 	vectors      []column.Vector
 	spans        [][]span // for each column
 	runs         []Run
+	newHoles     hole.Tally // of the last run, and not yet in it
 	groupRows    int
 	groupBytes   int64
 	groupEntries int // of the typed columns
@@ -120,6 +122,7 @@ func (f *file) resetGroup() {
 		f.spans[i] = f.spans[i][:0]
 	}
 	f.runs = nil
+	f.newHoles = hole.Tally{}
 	f.groupRows = 0
 	f.groupBytes = 0
 	f.groupEntries = 0
@@ -128,10 +131,31 @@ func (f *file) resetGroup() {
 
 // addRun accounts for rows that were just added to the vectors, and their holes.
 func (f *file) addRun(r Run) {
-	f.runs = appendRun(f.runs, r)
+	f.extendRuns(r)
 	rows := r.Rows()
 	f.groupRows += rows
 	f.groupBytes += r.Bytes + rowOverhead*int64(rows)
+}
+
+// addHole accounts for offsets that have no rows. r does not count them.
+func (f *file) addHole(r Run, cause hole.Cause) {
+	f.extendRuns(r)
+	f.newHoles[cause] += int64(r.End - r.First)
+}
+
+func (f *file) extendRuns(r Run) {
+	if len(f.runs) > 0 && f.runs[len(f.runs)-1].Partition != r.Partition {
+		f.countHoles()
+	}
+	f.runs = appendRun(f.runs, r)
+}
+
+func (f *file) countHoles() {
+	if f.newHoles != (hole.Tally{}) {
+		last := &f.runs[len(f.runs)-1]
+		last.Holes = last.Holes.Plus(f.newHoles.Counts())
+		f.newHoles = hole.Tally{}
+	}
 }
 
 // tooWide reports whether the file has more pages than maxChunks.
@@ -161,6 +185,7 @@ func (f *file) flush() {
 
 // endGroup leaves a page group without rows open, so that its holes join the next.
 func (f *file) endGroup() {
+	f.countHoles()
 	if f.groupRows == 0 {
 		return
 	}

@@ -19,6 +19,8 @@ type RewriteOptions struct {
 	Out io.Writer
 	// Start gives a partition's first offset to keep. If it is nil, all are kept.
 	Start func(partition int32) record.Offset
+	// Drop, if set, sees each event from Start on. One for which it gives a cause becomes a hole.
+	Drop func(*Event) hole.Cause
 	// Hidden says that some rows may come from a file without _kafka_extra, so
 	// that their shapes may hold fields which nothing else tells of.
 	Hidden bool
@@ -39,7 +41,7 @@ type RewriteOptions struct {
 const PauseWork = 1 << 20
 
 // A Rewriter writes one file again, under a layout that has grown since. Events,
-// offsets, commit times and holes stay as they are.
+// offsets, commit times and holes stay as they are, but for Start and Drop.
 //
 // Invariant: but for Replace, no value in a typed column leaves it or changes. A row is shredded again only
 // if it can gain, and keeps its old cells unless that fills more and disturbs none.
@@ -106,6 +108,13 @@ func (r *Rewriter) start(partition int32) record.Offset {
 	return r.Start(partition)
 }
 
+func (r *Rewriter) dropCause(e *Event) hole.Cause {
+	if r.Drop == nil {
+		return hole.None
+	}
+	return r.Drop(e)
+}
+
 // Add appends the input's next page group. data is its bytes, if the Rewriter Needs it.
 func (r *Rewriter) Add(f *Footer, group int, data []byte) error {
 	g := &f.Groups[group]
@@ -129,6 +138,9 @@ func (r *Rewriter) Add(f *Footer, group int, data []byte) error {
 		r.nextRow()
 		if e.Offset < r.start(e.Partition) {
 			return nil
+		}
+		if cause := r.dropCause(e); cause != hole.None {
+			return r.writer.AddHole(e.Partition, e.Offset, e.Offset+1, cause)
 		}
 		if !r.KeepCells && (r.writer.file.tooWide() || r.addedNulls() > maxAddedNulls) {
 			return ErrTooWide

@@ -156,11 +156,11 @@ func (w *Writer) AddHole(partition int32, first, end record.Offset, cause hole.C
 	if cause == hole.None || cause > hole.Last || end <= first {
 		return fmt.Errorf("tablefile: offsets %d to %d of partition %d cannot be a hole of cause %v", first, end, partition, cause)
 	}
-	run := Run{Partition: partition, First: first, End: end}.Emptied(cause)
+	run := Run{Partition: partition, First: first, End: end, MaxTimestamp: hole.NoRows}
 	if err := w.advance(run); err != nil {
 		return err
 	}
-	w.file.addRun(run)
+	w.file.addHole(run, cause)
 	return nil
 }
 
