@@ -45,7 +45,8 @@ Three things keep a name from going away at all:
 - Some names never return: different units, bytes beside numbers, and defaults or renames beyond the layout's bounds.
 - Rounds of backfill still rest, longer each time that the schema changes again within ten minutes, and names wait with them. Skipping the rest was built, and undone: 40 schemas in a row then rewrote one file 39 times.
 - A schema's id no longer only rises. It still has one meaning.
-- An upgrade reads every file once.
+- An upgrade reads every file once. So does each new key schema, since any older row may name it.
+- Until a compactor has committed an upgraded table, a broker that loads `tables` writes a metadata file with the new names. Refusing the table instead would have stopped every query of it.
 - After an upgrade, a table's inferred names are away until its rows with leftovers are read. The earlier release left `"20"` for a number in `_kafka_extra` with no error, so `sum(total)` was short until the backfill.
   Waiting for all files would take the names from every table of plain JSON, so that refill has `keeps_names`. Giving the refill a later version than the gain would need no new member, but a layout's version may only rise by one.
   One stray binary event is enough to make a table wait, since the index does not tell the two kinds of leftovers apart.
@@ -66,5 +67,6 @@ Random histories, held against stock decoders in `live`, in `tables`, after each
 ## Still open
 
 - An engine that reads what old snapshots appended, as a stream that is behind does, takes the files from before a backfill under today's names. The catalog is not asked, and so cannot refuse.
+  Expiring the older snapshots when a name returns would turn that into an error (argued, not built). But it would also end every running stream that is some 15 s behind, whose answers are right, at each added default, and time travel with it.
 - A Protobuf enum's number that was folded before any version named it stays digits, and a renamed symbol keeps its old name in old rows. Mending those would rewrite a table for each new symbol.
 - Between a repair that derives a lost layout and the compactor's next look at the table, columns have the names of their files.

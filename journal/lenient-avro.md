@@ -19,5 +19,5 @@ now does. And it prefers an alias to another branch's own name, so that a schema
 **What is still refused.** A decimal that changes its scale. Confluent's registry takes it, and a consumer with its own schema then reads 12.50 as 0.1250.
 
 **Against Apache Avro for Java 1.12.1.** Of 20,000 random pairs of a schema and a changed copy, both gave a verdict on 14,165, and agreed on all but 37. In 35 Tarn was the more lenient; the one that was
-read has an alias without a namespace, which Java puts into its type's own. That is a known issue. In the other two Tarn is stricter about a field whose alias is another field's name.
+read has an alias without a namespace, which Java puts into its type's own. Tarn now does so too; the pairs were not run again. In the other two Tarn is stricter about a field whose alias is another field's name.
 Java threw an exception on 2,268 pairs, so those say nothing. Tarn refused 186 that Java judged: two fields with one alias, a default without end, or a name that is defined twice.

@@ -15,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -257,7 +256,7 @@ func TestAnUpgradedTableThatNoCompactorHasCommittedIsRightOrFails(t *testing.T) 
 		return fmt.Errorf("the sum in %s is %q, want 30 or an error", namespace, rows)
 	}
 	harness.Must(t, rightOrAway("live"))
-	knownbug.Shows(t, rightOrAway("tables"))
+	harness.Must(t, rightOrAway("tables"))
 }
 
 // With the later version's columns, the long list would have 200 million nulls. So its file is never merged or backfilled.

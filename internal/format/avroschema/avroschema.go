@@ -30,7 +30,7 @@ type Type struct {
 	kind string // such as "long", "record" or "union"; empty for a name that leads nowhere
 
 	name     string   // in full
-	aliases  []string // as written
+	aliases  []string // full names
 	fields   []*field
 	items    *Type // of an array, or the values of a map
 	branches []*Type
@@ -163,6 +163,10 @@ func (b *builder) buildNamed(node object, kind, namespace string) *Type {
 	}
 	name, _ := node["name"].(string)
 	t := &Type{kind: kind, name: FullName(namespace, name), aliases: texts(node["aliases"]), symbols: texts(node["symbols"])}
+	for i, alias := range t.aliases {
+		// An alias without a namespace is in its type's own, and one that begins with a dot is in none.
+		t.aliases[i] = strings.TrimPrefix(FullName(namespaceOf(t.name), alias), ".")
+	}
 	if kind == "error" {
 		t.kind = "record"
 	}

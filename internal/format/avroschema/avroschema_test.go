@@ -81,10 +81,11 @@ func TestAnInvalidDefaultLetsAFieldBeAdded(t *testing.T) {
 
 // anyType draws from few names, so that two types often agree. No union begins with null, to which the library would give a default.
 // No alias is in a union, where the library prefers it to another branch's own name, and so has a schema fail to read itself.
+// Each alias has a namespace, since the library lets one without match in any, and Apache Avro does not.
 func anyType(t *rapid.T, depth int, defined map[string]bool) string {
 	kind := rapid.IntRange(0, 6).Draw(t, "kind")
 	name := rapid.SampledFrom([]string{"a.A", "a.B", "b.A"}).Draw(t, "name")
-	alias := rapid.SampledFrom([]string{"", "", `"A"`, `"a.B"`}).Draw(t, "alias")
+	alias := rapid.SampledFrom([]string{"", "", `"b.A"`, `"a.B"`}).Draw(t, "alias")
 	if alias != "" {
 		name = "c.C" + fmt.Sprint(len(defined)) // never used by its name
 	}
@@ -96,7 +97,7 @@ func anyType(t *rapid.T, depth int, defined map[string]bool) string {
 		return `{"type":"array","items":` + anyType(t, depth-1, defined) + `}`
 	case kind == 2:
 		union := `[` + anyType(t, depth-1, defined) + `,` + anyType(t, depth-1, defined) + `,"null"]`
-		return strings.NewReplacer(`"aliases":["A"]`, `"aliases":[]`, `"aliases":["a.B"]`, `"aliases":[]`).Replace(union)
+		return strings.NewReplacer(`"aliases":["b.A"]`, `"aliases":[]`, `"aliases":["a.B"]`, `"aliases":[]`).Replace(union)
 	case defined[name]:
 		return fmt.Sprintf("%q", name)
 	}

@@ -165,9 +165,9 @@ func (c *comparison) branchFor(union, writer *Type) *Type {
 	return nil
 }
 
-// goesBy reports whether t can stand for a type of some full name. A namespace matters only in an alias that has one.
+// goesBy reports whether t can stand for a type of some full name. A namespace matters only in an alias.
 func (t *Type) goesBy(name string) bool {
-	return shortName(t.name) == shortName(name) || slices.Contains(t.aliases, name) || slices.Contains(t.aliases, shortName(name))
+	return shortName(t.name) == shortName(name) || slices.Contains(t.aliases, name)
 }
 
 // String names t in a message.

@@ -14,7 +14,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 type fataler interface {
@@ -397,9 +396,14 @@ func FuzzAnyTwoTextsCanBeCompared(f *testing.F) {
 func TestAnAliasWithoutANamespaceIsInItsTypesOwn(t *testing.T) {
 	old := parse(t, shred.Avro, `["null",{"type":"record","name":"Order","namespace":"legacy","fields":[]}]`)
 	next := parse(t, shred.Avro, `["null",{"type":"record","name":"Sale","namespace":"shop","aliases":["Order"],"fields":[]}]`)
-	var verdict error
 	if len(next.CannotRead(old)) == 0 {
-		verdict = errors.New("the change passes for compatible")
+		t.Error("shop.Order passes for legacy.Order")
 	}
-	knownbug.Shows(t, verdict)
+	for was, alias := range map[string]string{"shop.Order": "Order", "legacy.Order": "legacy.Order", "Order": ".Order"} {
+		old := parse(t, shred.Avro, `["null",{"type":"record","name":"`+was+`","fields":[]}]`)
+		next := parse(t, shred.Avro, `["null",{"type":"record","name":"shop.Sale","aliases":["`+alias+`"],"fields":[]}]`)
+		if reasons := next.CannotRead(old); len(reasons) > 0 {
+			t.Errorf("the alias %s does not match %s: %v", alias, was, reasons)
+		}
+	}
 }

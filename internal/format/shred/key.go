@@ -73,10 +73,14 @@ func (l Layout) WithKey(s Schema, version int, guids ...uuid.UUID) (Layout, erro
 		if len(l.Typed) == 0 {
 			l.Edition = Edition
 		}
-		l.addGain(version, []int{id})
 		l.Typed = append(slices.Clip(l.Typed), column.Column{ID: id, Name: KeyColumn, Kind: column.String})
-		// Older rows have keys too, whether they have leftovers or not.
-		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: id - 1})
+	}
+
+	// Any older row may name the schema, whether it has leftovers or not.
+	l.addGain(version, []int{l.keyColumn()})
+	refill := Refill{Version: version, Complete: l.keyColumn() - 1}
+	if !slices.Contains(l.Refills, refill) {
+		l.Refills = append(slices.Clip(l.Refills), refill)
 	}
 	l.Keys = append(slices.Clip(l.Keys), key)
 	return l, nil

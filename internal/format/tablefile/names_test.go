@@ -2,7 +2,6 @@ package tablefile
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -497,9 +496,7 @@ func TestAKeyGetsItsTextWhenItsVersionIsRegisteredLate(t *testing.T) {
 
 	layout = withKey(layout, 3, `"long"`)
 	data, _, _ = rewrite(t, layout, data, RewriteOptions{Refill: info.Refilled < layout.Refilled()})
-	var verdict error
 	if !strings.Contains(cellsOf(t, data, string(events[0].Value)), shred.KeyColumn+"=17") {
-		verdict = errors.New("the key's text stays null")
+		t.Error("the key's text stays null")
 	}
-	knownbug.Shows(t, verdict)
 }

@@ -78,13 +78,13 @@ func TestValuesWithoutAnIDFollowTheLiveVersions(t *testing.T) {
 	}
 }
 
-func TestAKeySchemaGivesItsTableOneColumnAndOneRefill(t *testing.T) {
+func TestKeySchemasGiveTheirTableOneColumnAndARefillEach(t *testing.T) {
 	r := registryWithOrders()
 	layout := shred.Layout{Extra: true}
 	for i, key := range []Draft{record("id"), record("id", "shard?")} {
 		must(r.Register(ctx, "orders-key", key))
 		layout, _ = foldOrders(r, layout, []byte("text"))
-		if !slices.Equal(columnNames(layout), []string{shred.KeyColumn}) || len(layout.Keys) != i+1 || layout.Version != i+1 || layout.Refilled() != 1 {
+		if !slices.Equal(columnNames(layout), []string{shred.KeyColumn}) || len(layout.Keys) != i+1 || layout.Version != i+1 || layout.Refilled() != i+1 || len(layout.Refills) != i+1 {
 			t.Errorf("after version %d the layout is %+v", i+1, layout)
 		}
 	}

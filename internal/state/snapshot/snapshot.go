@@ -55,6 +55,8 @@ type State struct {
 	Backfill iceberg.Backfill `json:"Backfill,omitzero"`
 	// Outgrown is shred.Progress's, for all the files that the table has had.
 	Outgrown int `json:"Outgrown,omitempty"`
+	// Edition is the shred.Edition of the release that wrote Metadata, or zero if that is from before format level 4.
+	Edition int `json:"edition,omitempty"`
 
 	// NewestMs is the latest commit time of any row that the table has had.
 	NewestMs int64 `json:"NewestMs,omitempty"`

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -140,6 +141,7 @@ func (d *draft) upload(ctx context.Context) error {
 	d.SchemaID = d.schema.ID
 	d.Backfill = d.schema.Backfill
 	d.Outgrown = d.schema.Outgrown
+	d.Edition = shred.Edition
 	d.uploads[d.Metadata] = data
 
 	group, ctx := errgroup.WithContext(ctx)

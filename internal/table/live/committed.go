@@ -3,6 +3,7 @@ package live
 import (
 	"context"
 
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -58,10 +59,10 @@ type committed struct {
 	*Loader
 	id topic.ID
 
-	state snapshot.State
-	last  Table
-	empty answer
-	held  *holding
+	state   snapshot.State
+	last    Table
+	standIn answer // see loadEmpty and loadUpgraded
+	held    *holding
 }
 
 func (c *committed) load(ctx context.Context) (Table, error) {
@@ -84,15 +85,63 @@ func (c *committed) load(ctx context.Context) (Table, error) {
 	if state.Metadata == "" {
 		return c.loadEmpty(ctx)
 	}
+	if state.Edition < shred.Edition {
+		return c.loadUpgraded(ctx)
+	}
+	return c.loadStored(ctx, state)
+}
+
+func (c *committed) loadStored(ctx context.Context, state snapshot.State) (Table, error) {
 	if state != c.state {
 		data, err := c.reader.MetadataJSON(ctx, state)
 		if err != nil {
 			return Table{}, err
 		}
 		c.state, c.last = state, Table{c.reader.Bucket.URL(state.Metadata), data}
+		c.standIn = answer{}
 		c.held.set(int64(len(data)))
 	}
 	return c.last, nil
+}
+
+// loadUpgraded stands in for a table that an earlier release committed last. That may have left
+// a field's name on a column which lacks values, so the answer has the names of the next commit.
+func (c *committed) loadUpgraded(ctx context.Context) (Table, error) {
+	m, err := c.now(ctx, c.id)
+	if err != nil {
+		return Table{}, err
+	}
+	grower, err := c.layout(ctx, m.topic, m.Table)
+	if err != nil {
+		return Table{}, err
+	}
+	next := contents{layout: grower.Layout(), base: m.Root.Iceberg}
+	if next.layout.Version == next.base.LayoutVersion() {
+		return c.loadStored(ctx, next.base)
+	}
+	if c.standIn.contents.equal(&next) && c.standIn.generation >= m.fence.Horizon {
+		return c.standIn.Table, nil
+	}
+
+	backfill, err := c.index.Backfill(ctx, m.Root, next.layout)
+	if err != nil {
+		return Table{}, err
+	}
+	metadata, err := c.reader.Metadata(ctx, next.base)
+	if err != nil {
+		return Table{}, err
+	}
+	metadata.SetSchema(next.base.Schema(next.layout, backfill))
+
+	generation := c.cfg.Cluster.Generation()
+	object := metadataObject(c.id, c.cfg.Cluster.NewName())
+	table := Table{c.reader.Bucket.URL(object), metadata.Encode()}
+	if err := c.cfg.Store.Put(ctx, object, table.Metadata); err != nil {
+		return Table{}, err
+	}
+	c.standIn = answer{Table: table, contents: next, generation: generation}
+	c.held.set(int64(len(table.Metadata)))
+	return table, nil
 }
 
 // loadEmpty stands in for a table that has had no commit. Its metadata.json must
@@ -106,6 +155,6 @@ func (c *committed) loadEmpty(ctx context.Context) (Table, error) {
 	if err != nil {
 		return Table{}, err
 	}
-	err = c.publish(ctx, &c.empty, m, contents{uuid: c.id, layout: grower.Layout()})
-	return c.empty.Table, err
+	err = c.publish(ctx, &c.standIn, m, contents{uuid: c.id, layout: grower.Layout()})
+	return c.standIn.Table, err
 }
