@@ -30,17 +30,19 @@ var errPage = errors.New("malformed page")
 
 // A decoder reverses an encoder.
 type decoder struct {
-	zstd                         *zstd.Decoder
-	batches                      map[string]*batch // by Footer.schema
-	dictionary, scratch, trimmed column.Vector
-	shared                       column.Vector
-	columns                      []storedColumn // of the open page group
-	stretchBytes                 []int          // what each column's stretch decompressed to
-	int32s                       []int32
-	readBack                     column.Vector // one column of a new file
-	picked                       column.Vector // see countUses
-	uses, picks                  []int32
-	page                         []byte
+	zstd                           *zstd.Decoder
+	batches                        map[string]*batch // by Footer.schema
+	dictionary, scratch, trimmed   column.Vector
+	shared                         column.Vector
+	columns                        []storedColumn // of the open page group
+	stretchBytes                   []int          // what each column's stretch decompressed to
+	int32s                         []int32
+	readBack                       column.Vector // one column of a new file
+	picked                         column.Vector // see pickUsed
+	hashes, distinctHashes, hashAt []uint64      // see hashPicked
+	used                           []bool
+	picks                          []int32
+	page                           []byte
 }
 
 // A batch is one decoded page group.

@@ -168,3 +168,20 @@ func (f *Footer) CheckAppendix(data []byte) error {
 	}
 	return nil
 }
+
+// CheckSeal holds every byte of a whole file against its checksums, and returns what Describe does. Its writer has
+// read those very bytes back, so that finds any damage since. If sealed is false, the file is too old for that: see Survey.
+func CheckSeal(file []byte) (_ Info, sealed bool, _ error) {
+	f, err := Open(file)
+	if err != nil || f.sums == nil || !f.sums.sealed {
+		return Info{}, false, err
+	}
+	info, err := Describe(file, int64(len(file)))
+	if err != nil {
+		return Info{}, true, err
+	}
+	if crc32.Checksum(file[:info.Footer.Offset], castagnoli) != f.sums.body {
+		return Info{}, true, corrupt("it fails its checksum")
+	}
+	return info, true, nil
+}

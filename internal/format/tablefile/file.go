@@ -51,7 +51,11 @@ type file struct {
 	habits    []habit
 
 	// See readback.go.
-	cells    uint64 // what survey must find
+	cells uint64 // what survey must find
+	// placed is that of the rows which are known to render as they were produced: a merge's
+	// inputs if it inherits the sum, and otherwise the page groups that have been rendered.
+	placed   uint64
+	inherits bool
 	survey   survey
 	checksum uint32 // of the bytes that have been read back
 	err      error  // the first mismatch, or failure of the sink
@@ -111,8 +115,8 @@ func (f *file) reset() {
 	f.shared = f.shared[:0]
 	f.setOptions(Options{})
 	clear(f.stats)
-	f.cells, f.checksum = 0, 0
-	f.survey = survey{}
+	f.cells, f.placed, f.checksum = 0, 0, 0
+	f.survey = survey{placer: placer{rows: f.survey.placer.rows}}
 	f.err = nil
 }
 
@@ -238,6 +242,9 @@ func (f *file) finish() (Info, error) {
 	parquetFooter := appendParquetFooter(nil, f.tree, parquetName, f.rowGroups, info.Rows)
 	if !f.options.FirstForm {
 		footer.sums = &fileSums{cells: f.cells, parquet: crc32.Checksum(parquetFooter, castagnoli)}
+		footer.sums.sealed = true
+		footer.sums.placed = f.placed
+		footer.sums.body = f.checksum
 	}
 	info.Footer.Offset = f.end()
 	f.out = footer.append(f.out, f.tree.Node(column.ExtraID) != nil)

@@ -21,6 +21,7 @@ const (
 	holesSection = 1
 	sumsSection  = 2
 	pagesSection = 3
+	sealSection  = 4
 )
 
 // A Footer is Tarn's index of a file. Parquet's own footer has an entry for
@@ -108,6 +109,9 @@ func (f *Footer) sections() (sections []byte) {
 	if f.appendix.length > 0 {
 		sections = envelope.AppendSection(sections, pagesSection, f.appendPages(nil))
 	}
+	if f.sums != nil && f.sums.sealed {
+		sections = envelope.AppendSection(sections, sealSection, f.sums.appendSeal(nil))
+	}
 	return sections
 }
 
@@ -132,6 +136,11 @@ func ParseFooter(data []byte) (*Footer, error) {
 				f.readHoles(section)
 			case sumsSection:
 				f.readSums(section)
+			case sealSection:
+				if f.sums == nil {
+					return nil, corrupt("the footer has a seal and no sums")
+				}
+				f.sums.readSeal(section)
 			case pagesSection:
 				if !f.readPages(section) {
 					return nil, corrupt("the footer's pages do not fit its groups")

@@ -21,7 +21,7 @@ type Read struct {
 
 // A Merge joins files into one, sorted by partition and offset. It moves
 // values from column to column, or only their indexes where they have a
-// dictionary, and does not shred them again. It renders only to read its file back.
+// dictionary, and does not shred them again. It renders only to read its file back, and only if the schema changes.
 type Merge struct {
 	layout  Layout
 	footers []*Footer
@@ -162,6 +162,7 @@ func (m *Merge) Run(out io.Writer, options Options, fetch func(Read) ([]byte, er
 	shelf := shelves.Get().(*shelf)
 	defer shelves.Put(shelf)
 
+	f.placed, f.inherits = placedSumOf(m.footers, f.schema)
 	for _, input := range m.footers {
 		if input.sums != nil {
 			f.cells += input.sums.cells

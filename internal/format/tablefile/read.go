@@ -60,10 +60,7 @@ func (r *rowReader) readRun(run Run, visit func(*Event) error) (found Run, _ err
 	found = Run{Partition: run.Partition, First: run.First, End: run.End, Holes: run.Holes, MaxTimestamp: hole.NoRows}
 	e, next := &r.event, run.First
 	for left := run.Rows(); left > 0; left-- {
-		// The rows that are left must fit in the offsets that are left. In a run
-		// without holes that allows exactly one offset.
-		latest := run.End - record.Offset(left)
-		if !r.read(e) || e.Partition != run.Partition || e.Offset < next || e.Offset > latest {
+		if !r.read(e) || !run.takes(e, next, left) {
 			return Run{}, corrupt("it cannot give back partition %d offset %d", run.Partition, next)
 		}
 		next = e.Offset + 1
@@ -130,20 +127,26 @@ func (r *rowReader) skipTo(row int) {
 	r.row = row
 }
 
-// read fills e with the next row, and reports whether it could.
-func (r *rowReader) read(e *Event) (ok bool) {
+// readPlace fills e with the next row's partition, offset and timestamp.
+func (r *rowReader) readPlace(e *Event) {
 	partition, _ := r.number(partitionLeaf)
 	offset, _ := r.number(offsetLeaf)
-	commit, _ := r.number(commitTimeLeaf)
-	ok = true
 	e.Partition, e.Offset = int32(partition), record.Offset(offset)
-	e.CommitMillis, e.Timestamp = commit/1000, record.NoTimestamp
+	e.Timestamp = record.NoTimestamp
 	if micros, ok := r.number(timestampLeaf); ok {
 		e.Timestamp = micros / 1000
 	}
 	if millis, ok := r.number(rawTimestampLeaf); ok {
 		e.Timestamp = millis
 	}
+}
+
+// read fills e with the next row, and reports whether it could.
+func (r *rowReader) read(e *Event) (ok bool) {
+	r.readPlace(e)
+	commit, _ := r.number(commitTimeLeaf)
+	e.CommitMillis = commit / 1000
+	ok = true
 	e.Key, e.Value = r.bytes(keyLeaf), r.bytes(valueLeaf)
 	r.readHeaders(&e.Headers)
 	if shape := r.bytes(shapeLeaf); shape != nil {

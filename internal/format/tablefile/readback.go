@@ -10,6 +10,8 @@ package tablefile
 //   - each column chunk is made of those very pages, and its dictionary is what they took it for;
 //   - both footers parse, and their statistics are those of the decoded rows.
 //
+// A merge of files that have its own schema checks their placed sum in place of the first two.
+//
 // Info.Checksum is taken before the bytes are read, so it vouches for them later.
 
 import (
@@ -41,12 +43,15 @@ func (f *file) readBackGroup(columns []storedColumn) error {
 	}
 	footer := &Footer{Groups: f.groups, schema: f.schema, sums: new(fileSums)}
 	group := len(f.groups) - 1
-	f.survey.beginGroup(b.tree)
+	f.survey.beginGroup(b.tree, f.runs)
+	if f.inherits {
+		return f.readBackPlaced(d, footer, group, b)
+	}
 	// Each column is compared as soon as it is decoded, while it is in the processor's cache.
 	for i, leaf := range b.tree.Leaves {
 		written, read := &f.vectors[i], &d.readBack
 		read.Leaf = leaf
-		if err := f.survey.addColumn(d, footer, group, read); err != nil {
+		if err := f.survey.addColumn(d, footer, group, read, true); err != nil {
 			return err
 		}
 		// A merge's values stay in its spans if they were encoded by their indexes.
@@ -65,7 +70,11 @@ func (f *file) readBackGroup(columns []storedColumn) error {
 	swapRows(b.vectors, f.vectors)
 	defer swapRows(b.vectors, f.vectors)
 	f.blooms.add(b.vectors)
-	return footer.readRuns(b, group, nil, nil)
+	if err := footer.readRuns(b, group, nil, nil); err != nil {
+		return err
+	}
+	f.placed = f.survey.placer.sum
+	return nil
 }
 
 // swapRows exchanges all of two sets of vectors but their leaves.
@@ -136,7 +145,7 @@ func (f *file) readBackFooters(data []byte, written *Footer, info *Info) error {
 	if !footer.equal(written) {
 		return errors.New("its footer decodes to another")
 	}
-	if f.survey.cells != f.cells {
+	if f.survey.cells != f.cells || f.survey.placer.sum != f.placed {
 		return errors.New("its columns have other values than were put into them")
 	}
 	surveyed, err := f.survey.finish(footer, data[info.Footer.Length:])

@@ -28,7 +28,15 @@ type fileSums struct {
 	cells uint64
 	// parquet is the CRC-32C of Parquet's footer.
 	parquet uint32
+
+	// sealed says that the file has the rest, as all have from format level 4.
+	sealed bool
+	placed uint64 // see placed.go
+	body   uint32 // the CRC-32C of all that comes before the footers
 }
+
+// goldenRatio is an odd number whose multiples lie far apart.
+const goldenRatio = 0x9e3779b97f4a7c15
 
 // eventHash returns what one event adds to its Run's Sum.
 func eventHash(partition int32, offset record.Offset, r *record.Record) uint64 {
@@ -41,7 +49,7 @@ func eventHash(partition int32, offset record.Offset, r *record.Record) uint64 {
 
 // cellHash changes whenever its value does. It is the finalizer of SplitMix64.
 func cellHash(id int, value uint64) uint64 {
-	x := value + uint64(id)*0x9e3779b97f4a7c15
+	x := value + uint64(id)*goldenRatio
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
@@ -67,20 +75,16 @@ func sumCells(v *column.Vector, from int) (sum uint64) {
 	return sum
 }
 
-// sumRepeatedCells is sumCells for a column that has each of v's values so many times.
-func sumRepeatedCells(v *column.Vector, times []int32) (sum uint64) {
-	switch id := v.Leaf.ID; {
-	case !summed(v.Leaf):
-	case v.Leaf.HoldsBytes:
-		for i, n := range times {
-			sum += uint64(n) * cellHash(id, xxh3.Hash(v.At(i)))
-		}
-	default:
-		for i, n := range times {
-			sum += uint64(n) * cellHash(id, uint64(v.Numbers[i]))
-		}
+// appendCellHashes appends the cellHash of each of v's values.
+func appendCellHashes(dst []uint64, v *column.Vector) []uint64 {
+	id := v.Leaf.ID
+	for _, n := range v.Numbers {
+		dst = append(dst, cellHash(id, uint64(n)))
 	}
-	return sum
+	for i := range len(v.Offsets) - 1 {
+		dst = append(dst, cellHash(id, xxh3.Hash(v.At(i))))
+	}
+	return dst
 }
 
 // CheckBatches returns an error unless batches, which were built from a run of f
@@ -115,16 +119,27 @@ func (f *Footer) appendSums(dst []byte) []byte {
 	return dst
 }
 
+func (s *fileSums) appendSeal(dst []byte) []byte {
+	return le.AppendUint32(le.AppendUint64(dst, s.placed), s.body)
+}
+
+func (s *fileSums) readSeal(section *envelope.Reader) {
+	s.sealed = true
+	s.placed = takeWord(section, 8)
+	s.body = uint32(takeWord(section, crc32.Size))
+}
+
+func takeWord(section *envelope.Reader, bytes int) uint64 {
+	var word [8]byte
+	copy(word[:], section.Take(bytes))
+	return binary.LittleEndian.Uint64(word[:])
+}
+
 func (f *Footer) readSums(section *envelope.Reader) {
-	take := func(n int) uint64 {
-		var word [8]byte
-		copy(word[:], section.Take(n))
-		return binary.LittleEndian.Uint64(word[:])
-	}
-	f.sums = &fileSums{cells: take(8), parquet: uint32(take(crc32.Size))}
+	f.sums = &fileSums{cells: takeWord(section, 8), parquet: uint32(takeWord(section, crc32.Size))}
 	for _, g := range f.Groups {
 		for i := range g.Runs {
-			g.Runs[i].Sum = take(8)
+			g.Runs[i].Sum = takeWord(section, 8)
 		}
 	}
 }

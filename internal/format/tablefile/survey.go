@@ -67,6 +67,7 @@ type survey struct {
 	tree   *column.Tree
 	chunks [][]summary // by row group, and then by column
 	cells  uint64
+	placer placer
 
 	// For each column of the row group that has not ended.
 	open         []summary
@@ -81,25 +82,27 @@ type dictionarySizes struct {
 
 // addGroup decodes and renders the next page group, which d has opened, into b.
 func (s *survey) addGroup(d *decoder, f *Footer, group int, b *batch, visit func(*Event) error) error {
-	s.beginGroup(b.tree)
+	s.beginGroup(b.tree, f.Groups[group].Runs)
 	for i := range b.vectors {
-		if err := s.addColumn(d, f, group, &b.vectors[i]); err != nil {
+		if err := s.addColumn(d, f, group, &b.vectors[i], true); err != nil {
 			return err
 		}
 	}
 	return f.readRuns(b, group, nil, visit)
 }
 
-func (s *survey) beginGroup(tree *column.Tree) {
+func (s *survey) beginGroup(tree *column.Tree, runs []Run) {
 	s.tree = tree
+	s.placer.addRuns(runs)
 	if s.open == nil {
 		s.open = make([]summary, len(tree.Leaves))
 		s.dictionaries = make([]dictionarySizes, len(tree.Leaves))
 	}
 }
 
-// addColumn decodes one column of the page group that d has opened into v.
-func (s *survey) addColumn(d *decoder, f *Footer, group int, v *column.Vector) error {
+// addColumn decodes the next column of the page group that d has opened into v.
+// Unless it needsValues, v may get only the levels.
+func (s *survey) addColumn(d *decoder, f *Footer, group int, v *column.Vector, needsValues bool) error {
 	indexes, err := d.readColumn(f, group, v)
 	if err != nil {
 		return err
@@ -108,46 +111,74 @@ func (s *survey) addColumn(d *decoder, f *Footer, group int, v *column.Vector) e
 	s.dictionaries[i].plainBytes += d.stretchBytes[i]
 	s.dictionaries[i].entries += d.columns[i].stretchEntries
 	s.dictionaries[i].sharedEntries = d.columns[i].sharedEntries
-	if indexes == nil {
-		s.open[i].add(v.Leaf, summarize(len(v.Def), v.Values(), v))
-		s.cells += sumCells(v, 0)
-		return nil
-	}
-	v.AppendPicked(&d.dictionary, indexes)
 
-	// A value that repeats is hashed and compared only once.
-	distinct, uses := d.countUses(indexes)
-	page := summarize(len(v.Def), len(indexes), distinct)
-	if page.nans > 0 {
-		page = summarize(len(v.Def), len(indexes), v) // which counts each NaN
+	var page summary
+	if indexes == nil {
+		page = summarize(len(v.Def), v.Values(), v)
+		d.hashes = appendCellHashes(d.hashes[:0], v)
+	} else {
+		// A value that repeats is hashed and compared only once.
+		distinct := d.pickUsed(indexes)
+		page = summarize(len(v.Def), len(indexes), distinct)
+		d.hashPicked(distinct, indexes)
+		if needsValues || page.nans > 0 {
+			v.AppendPicked(&d.dictionary, indexes)
+		}
+		if page.nans > 0 {
+			page = summarize(len(v.Def), len(indexes), v) // which counts each NaN
+		}
 	}
 	s.open[i].add(v.Leaf, page)
-	s.cells += sumRepeatedCells(distinct, uses)
+
+	s.placer.addColumn(v, d.hashes)
+	if summed(v.Leaf) {
+		var cells uint64
+		for _, h := range d.hashes {
+			cells += h
+		}
+		s.cells += cells
+	}
 	return nil
 }
 
-// countUses returns those values of d.dictionary that indexes pick, and how often they
-// pick each. Both last until the next column is read.
-func (d *decoder) countUses(indexes []int32) (distinct *column.Vector, uses []int32) {
-	d.uses = append(d.uses[:0], make([]int32, d.dictionary.Values())...)
-	for _, i := range indexes {
-		d.uses[i]++
+// hashPicked sets d.hashes to those of the values that indexes pick, given what pickUsed returned.
+func (d *decoder) hashPicked(distinct *column.Vector, indexes []int32) {
+	d.distinctHashes = appendCellHashes(d.distinctHashes[:0], distinct)
+	byIndex := d.distinctHashes
+	if distinct != &d.dictionary {
+		d.hashAt = slices.Grow(d.hashAt[:0], len(d.used))[:len(d.used)]
+		for n, i := range d.picks {
+			d.hashAt[i] = d.distinctHashes[n]
+		}
+		byIndex = d.hashAt
 	}
-	if !slices.Contains(d.uses, 0) {
-		return &d.dictionary, d.uses
+	hashes := slices.Grow(d.hashes[:0], len(indexes))[:len(indexes)]
+	for n, i := range indexes {
+		hashes[n] = byIndex[i]
+	}
+	d.hashes = hashes
+}
+
+// pickUsed returns those values of d.dictionary that indexes pick. They last until the next column is read.
+func (d *decoder) pickUsed(indexes []int32) *column.Vector {
+	d.used = append(d.used[:0], make([]bool, d.dictionary.Values())...)
+	used := d.used
+	for _, i := range indexes {
+		used[i] = true
+	}
+	if !slices.Contains(used, false) {
+		return &d.dictionary
 	}
 	d.picks = d.picks[:0]
-	uses = d.uses[:0]
-	for i, n := range d.uses {
-		if n > 0 {
+	for i := range used {
+		if used[i] {
 			d.picks = append(d.picks, int32(i))
-			uses = append(uses, n)
 		}
 	}
 	d.picked.Reset()
 	d.picked.Leaf = d.dictionary.Leaf
 	d.picked.AppendPicked(&d.dictionary, d.picks)
-	return &d.picked, uses
+	return &d.picked
 }
 
 func (s *survey) endRowGroup() {
@@ -192,7 +223,7 @@ func (c *chunkSizes) checkDictionary(chunk, shared []byte, read dictionarySizes)
 // finish holds the rows against both footers, and returns their Info, without
 // Size and Footer.
 func (s *survey) finish(f *Footer, parquetFooter []byte) (Info, error) {
-	if f.sums != nil && f.sums.cells != s.cells {
+	if f.sums != nil && (f.sums.cells != s.cells || f.sums.sealed && f.sums.placed != s.placer.sum) {
 		return Info{}, corrupt("its columns have other values than when they were filled")
 	}
 	groups, err := f.parquetGroups(parquetFooter, s.tree)

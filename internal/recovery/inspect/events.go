@@ -82,12 +82,36 @@ func File(data []byte, n *index.Node, visit Visitor) (tablefile.Info, error) {
 	if err != nil {
 		return info, err
 	}
-	sameRun := func(have tablefile.Run, want index.Run) bool {
-		largest, hasRows := timestamps[have.Partition]
+	found := info
+	found.Runs = slices.Clone(info.Runs)
+	for i, run := range found.Runs {
+		largest, hasRows := timestamps[run.Partition]
 		if !hasRows {
 			largest = hole.NoRows
 		}
-		return want == index.Run{Partition: have.Partition, First: have.First, End: have.End, MaxTimestamp: largest, Holes: have.Holes}
+		found.Runs[i].MaxTimestamp = largest
+	}
+	return info, against(&found, n)
+}
+
+// Bytes finds any damage since a file was written. It renders only one whose checksums do not cover all its bytes.
+// It does not show that this release reads the file rightly.
+func Bytes(data []byte, n *index.Node) error {
+	info, sealed, err := tablefile.CheckSeal(data)
+	if err != nil {
+		return err
+	}
+	if sealed {
+		return against(&info, n)
+	}
+	_, err = File(data, n, nil)
+	return err
+}
+
+// against holds what a file has against what the index says of it.
+func against(info *tablefile.Info, n *index.Node) error {
+	sameRun := func(have tablefile.Run, want index.Run) bool {
+		return want == index.Run{Partition: have.Partition, First: have.First, End: have.End, MaxTimestamp: have.MaxTimestamp, Holes: have.Holes}
 	}
 	sameTimes := info.MinCommit == n.MinCommit && info.MaxCommit == n.MaxCommit
 	if !n.Holes().IsZero() {
@@ -95,9 +119,9 @@ func File(data []byte, n *index.Node, visit Visitor) (tablefile.Info, error) {
 		sameTimes = n.MinCommit <= info.MinCommit && info.MaxCommit <= n.MaxCommit
 	}
 	if !slices.EqualFunc(info.Runs, n.Runs, sameRun) || objstore.Range(info.Footer) != n.Footer || !sameTimes {
-		return info, errors.New("it holds other offsets, holes or times than the index says")
+		return errors.New("it holds other offsets, holes or times than the index says")
 	}
-	return info, nil
+	return nil
 }
 
 // Stats checks what engines prune and split by: a file's manifest entry against

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -255,10 +256,22 @@ func (s *Scrubber) verifyFile(ctx context.Context, band index.Band, u unit) erro
 	if err != nil {
 		return err
 	}
-	if _, err := inspect.File(data, file, nil); err != nil {
+	if isSampled(file.Object) {
+		_, err = inspect.File(data, file, nil)
+	} else {
+		err = inspect.Bytes(data, file)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", file.Object, err)
 	}
 	return nil
+}
+
+// isSampled picks the files that are rendered too, to find a release that reads sound files wrongly.
+// It goes by the name, so that a second look at a finding is the same as the first.
+func isSampled(object string) bool {
+	const oneIn = 64
+	return crc32.ChecksumIEEE([]byte(object))%oneIn == 0
 }
 
 // unlessDamage sorts an error from looking for a file. Damage to the index gives
