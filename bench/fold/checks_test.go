@@ -42,3 +42,21 @@ func replay(tb testing.TB, files [][]byte, checked bool) {
 		}
 	}
 }
+
+// BenchmarkScrub checks whole files: by their seal, and by rendering every row.
+func BenchmarkScrub(b *testing.B) {
+	each(b, 4, func(b *testing.B, s sample) {
+		files, _, _ := s.fold(b, newWriter(b, s.layout))
+		run := func(name string, verify func([]byte) error) {
+			b.Run(name, func(b *testing.B) {
+				s.measure(b, func() {
+					for _, data := range files {
+						check(b, verify(data))
+					}
+				})
+			})
+		}
+		run("seal", func(data []byte) error { _, _, err := tablefile.CheckSeal(data); return err })
+		run("render", func(data []byte) error { _, err := tablefile.Survey(data); return err })
+	})
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
-	"github.com/zeebo/xxh3"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -30,8 +29,8 @@ type sharing struct {
 	texts   map[string]int32
 	looked  int32
 
-	// The hashes of the strings in the other stretches.
-	unshared map[uint64]struct{}
+	// The strings in the other stretches.
+	unshared hashSet
 }
 
 // catchUp indexes the values that were shared since the last call.
@@ -79,11 +78,9 @@ func (s *sharing) noteUnshared(values *column.Vector) {
 	if physicalType(values.Leaf) != format.ByteArray || values.Leaf.Lo == shapeLeaf {
 		return
 	}
-	if s.unshared == nil {
-		s.unshared = make(map[uint64]struct{}, values.Values())
-	}
+	s.unshared.reserve(values.Values())
 	for i := range values.Values() {
-		s.unshared[xxh3.Hash(values.At(i))] = struct{}{}
+		s.unshared.add(values.At(i))
 	}
 }
 
@@ -91,11 +88,11 @@ func (s *sharing) noteUnshared(values *column.Vector) {
 // dictionary has already. It must then do without: asked for a categorical column,
 // Arrow drops such repeats from the dictionary, and takes the indexes for other values.
 func (s *sharing) wouldRepeat(values *column.Vector) bool {
-	if len(s.unshared) == 0 {
+	if s.unshared.count == 0 {
 		return false
 	}
 	for i := range values.Values() {
-		if _, ok := s.unshared[xxh3.Hash(values.At(i))]; ok {
+		if s.unshared.has(values.At(i)) {
 			return true
 		}
 	}
