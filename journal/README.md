@@ -106,6 +106,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [costly-tables](costly-tables.md) | A value's work is bounded by its bytes, a table that is too much work gets rounds of its own, and nothing holds a whole backlog |
 | [merge-policy](merge-policy.md) | A busy band is rewritten once, into files of 600 MiB, and others in tiers by rows |
 | [page-groups](page-groups.md) | Engines read row groups of a million rows, and consumers one page of each column |
+| [placed-sum](placed-sum.md) | A row is rendered when it is folded; merges and the scrubber check sums |
 | [backfill](backfill.md) | The index knows which files have leftovers, and a row that is shredded again never loses a cell |
 | [trimming](trimming.md) | Deleted records leave the table in rounds, each to starts that are fixed when it begins |
 | [user-columns-first](user-columns-first.md) | Only the Iceberg schema changes its order, under ids of their own; the shape is not in it |
