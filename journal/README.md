@@ -183,6 +183,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [test-tiers](test-tiers.md) | `make test` is `go test -short` on clusters that share the machine, and `make test-all` is the rest |
 | [one-queue-for-tests](one-queue-for-tests.md) | All passes share one queue, which admits tests by their recorded cores |
 | [fleet-on-one-machine](fleet-on-one-machine.md) | 200 brokers and 40 compactors run on one machine, at a low rate, and still show three faults |
+| [peak-on-claims](peak-on-claims.md) | What the peak showed on separate machines, in three zones |
 | [checks-that-no-longer-fit](checks-that-no-longer-fit.md) | Bugs whose first scripts no longer set their scenes are played at full size by `make test-long`, outside CI |
 | [a-readers-way-through](a-readers-way-through.md) | No decision: where a model that knows Kafka stumbled as it followed one event through the code, and what was mended |
 | [bugs-found](bugs-found.md) | No decision: each bug, what found it, and the test that now guards against it |
