@@ -104,6 +104,11 @@ func (h *handler) serve(op operation) http.HandlerFunc {
 				http.SetCookie(w, cookie)
 			}
 			body = l.body
+			if !isLive(r) {
+				if err = replyIfChanged(w, r, l.body); err == nil {
+					return
+				}
+			}
 		}
 		if err != nil {
 			f := h.explain(r, err)
