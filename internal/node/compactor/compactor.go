@@ -187,6 +187,10 @@ func (c *Compactor) run(ctx context.Context) error {
 		Catalog: cat, Cluster: member, Topics: topics, Grace: cfg.Grace,
 		Mine: func() bool { return crew.Owns("producers") }, Past: cfg.Past, Logger: cfg.Logger,
 	}
+	sizes := expire.NewSizes(expire.SizesConfig{
+		Deleter: expire.Deleter{Catalog: cat, Cluster: member, Topics: topics, Index: pages},
+		Store:   store, Grace: cfg.Grace, Owns: crew.OwnsBand, Logger: cfg.Logger,
+	})
 
 	reporter := nodestats.Reporter{
 		Identity: nodestats.Identity{Role: nodestats.Compactor, Name: cfg.Name}, Catalog: cat, Cluster: member, Metrics: cfg.Gatherer, Ready: c.Ready,
@@ -196,7 +200,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	announce := func(ctx context.Context) {
 		store.While(ctx, cfg.Logger, crew.Announce, func(ctx context.Context) error { return store.AwaitSilence(ctx, objstore.Patience) })
 	}
-	for _, run := range []func(context.Context){topics.Run, crew.Run, monitor.Run, announce, bands.Run, committer.Run, merger.Run, scrubber.Run, producers.Run, reporter.Run} {
+	for _, run := range []func(context.Context){topics.Run, crew.Run, monitor.Run, announce, bands.Run, committer.Run, merger.Run, scrubber.Run, producers.Run, sizes.Run, reporter.Run} {
 		parts.Go(func() error { run(ctx); return nil })
 	}
 	parts.Go(func() error { c.mendSpills(ctx, damaged); return nil })

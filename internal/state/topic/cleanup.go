@@ -26,6 +26,9 @@ const (
 )
 
 func isCleanupPolicy(value string) error {
+	if value == "" {
+		return nil // as on Kafka, every event is kept for ever
+	}
 	for item := range strings.SplitSeq(value, ",") {
 		item = strings.TrimSpace(item)
 		if item != PolicyCompact && item != PolicyDelete {

@@ -17,6 +17,7 @@ import (
 const (
 	AckAfterTranscript = "ack.after.transcript"
 	CompressionType    = "compression.type"
+	RetentionBytes     = "retention.bytes"
 	RetentionMs        = "retention.ms"
 	TableRetentionMs   = "table.retention.ms"
 	TableBloomColumns  = "table.bloom.columns"
@@ -34,6 +35,9 @@ const (
 
 // Forever is the retention that a setting of -1 asks for.
 const Forever time.Duration = math.MaxInt64
+
+// Unbounded is a limit of bytes or milliseconds that was not set.
+const Unbounded = math.MaxInt64
 
 // Config holds the settings that were given for a topic, by their Kafka names.
 type Config map[string]string
@@ -61,10 +65,10 @@ var commonSettings = []Setting{
 	{"file.delete.delay.ms", "60000", noEffect, isNumber},
 	{"flush.messages", "1", noEffect, isNumber},
 	{"flush.ms", "0", noEffect, isNumber},
-	{MaxMessageBytes, "1048588", "The largest batch that a producer may send.", between(1, 16<<20)},
-	{"message.timestamp.type", "CreateTime", "Only CreateTime. The table has the broker's time as well.", only("CreateTime", "producers' timestamps are always kept")},
+	{MaxMessageBytes, "1048588", "The largest batch that a producer may send. One of over 16 MiB is refused whatever this says.", between(1, math.MaxInt32)},
+	{TimestampType, CreateTime, "CreateTime keeps the producer's timestamp. LogAppendTime replaces it by the broker's clock, in the stream and the table.", isTimestampType},
 	{"min.insync.replicas", "1", noEffect, isNumber},
-	{"retention.bytes", "-1", "Only -1: retention is by time.", only("-1", "retention by size is not supported; use retention.ms")},
+	{RetentionBytes, "-1", "How many bytes of each partition consumers can read, as compressed in table files; -1 is no limit.", isNumber},
 	{RetentionMs, "604800000", "How long consumers can read an event; -1 is for ever.", between(-1, math.MaxInt64)},
 	{"segment.bytes", "1073741824", noEffect, isNumber},
 	{"segment.ms", "604800000", noEffect, isNumber},
@@ -95,11 +99,11 @@ var rareSettings = []Setting{
 	{MaxCompactionLagMs, unlimited, "How long after its commit an event is due for compaction, whatever the dirty ratio.", between(1, math.MaxInt64)},
 	{"message.downconversion.enable", "true", noEffect, isFlag},
 	{"message.format.version", "3.0-IV1", noEffect, anything},
-	{"message.timestamp.after.max.ms", unlimited, "Timestamps are not checked. Kafka's default, 3600000, is accepted and has no effect.", isUncheckedFuture},
-	{"message.timestamp.before.max.ms", unlimited, "Only no limit: timestamps are not checked.", isUnchecked},
-	{"message.timestamp.difference.max.ms", unlimited, "Only no limit: timestamps are not checked.", isUnchecked},
 	{MinCleanableDirtyRatio, "0.5", "Compaction begins when this share of the stored bytes has not been compacted yet.", isRatio},
 	{MinCompactionLagMs, "0", "How long after its commit an event is safe from compaction.", between(0, math.MaxInt64)},
+	{TimestampAfterMaxMs, unlimited, "How far a producer's timestamp may be ahead of the broker's clock. Kafka's default is an hour.", between(0, math.MaxInt64)},
+	{TimestampBeforeMaxMs, unlimited, "How far a producer's timestamp may be behind the broker's clock.", between(0, math.MaxInt64)},
+	{TimestampDifferenceMaxMs, unlimited, "Kafka 3's bound on timestamps, for each direction that has none of its own.", between(0, math.MaxInt64)},
 	{"preallocate", "false", noEffect, isFlag},
 	{"remote.copy.lag.bytes", "-1", noEffect, isNumber},
 	{"remote.copy.lag.ms", "0", noEffect, isNumber},
@@ -128,17 +132,6 @@ func isRatio(value string) error {
 		return errors.New("must be a number from 0 to 1")
 	}
 	return nil
-}
-
-var isUnchecked = only(unlimited, "timestamps are not checked")
-
-// isUncheckedFuture also takes the default of Kafka 4, which a copied definition
-// holds although nobody chose it.
-func isUncheckedFuture(value string) error {
-	if strings.TrimSpace(value) == "3600000" {
-		return nil
-	}
-	return isUnchecked(value)
 }
 
 func isBool(value string) error {
@@ -182,15 +175,6 @@ func splitNames(value string) (names []string) {
 	return names
 }
 
-func only(allowed, reason string) func(string) error {
-	return func(value string) error {
-		if strings.TrimSpace(value) != allowed {
-			return fmt.Errorf("must be %s: %s", allowed, reason)
-		}
-		return nil
-	}
-}
-
 func between(low, high int64) func(string) error {
 	return func(value string) error {
 		if n, err := strconv.ParseInt(value, 10, 64); err != nil || n < low || n > high {
@@ -217,11 +201,11 @@ func setting(name string) (Setting, bool) {
 }
 
 // Described returns the settings to describe a topic by. A rare one is among them only
-// if it was given or is asked for, since all of them would double each description.
+// if it has an effect, was given or is asked for, since all of them would double each description.
 func (c Config) Described(asked ...string) []Setting {
 	described := slices.Clip(commonSettings)
 	for _, s := range rareSettings {
-		if _, given := c[s.Name]; given || slices.Contains(asked, s.Name) {
+		if _, given := c[s.Name]; given || !s.HasNoEffect() || slices.Contains(asked, s.Name) {
 			described = append(described, s)
 		}
 	}
@@ -311,6 +295,15 @@ func (c Config) TableRetention() time.Duration {
 	return c.duration(TableRetentionMs)
 }
 
+// RetentionBytes is how much of each partition the stream keeps, or Unbounded.
+func (c Config) RetentionBytes() int64 {
+	bytes, err := strconv.ParseInt(strings.TrimSpace(c.Value(RetentionBytes)), 10, 64)
+	if err != nil || bytes < 0 || !c.Expires() {
+		return Unbounded
+	}
+	return bytes
+}
+
 // TableColumns is where the table's typed columns come from.
 func (c Config) TableColumns() string { return c.Value(TableColumns) }
 
@@ -327,8 +320,12 @@ func (c Config) HasTableRetention() bool {
 // TableLag is how far the table may be behind the stream.
 func (c Config) TableLag() time.Duration { return c.duration(TableLagMs) }
 
+// largestBatchBytes is the most that the write path takes. A topic that is copied from Kafka may allow more. If that
+// were refused, its producer would create the topic on first use, without any of its other settings.
+const largestBatchBytes = 16 << 20
+
 // MaxBatchBytes bounds a produced batch, as sent.
-func (c Config) MaxBatchBytes() int { return int(c.number(MaxMessageBytes)) }
+func (c Config) MaxBatchBytes() int { return int(min(c.number(MaxMessageBytes), largestBatchBytes)) }
 
 // FetchCodec is how consumers' batches are compressed, given the broker's default.
 func (c Config) FetchCodec(brokers record.Codec) record.Codec {

@@ -122,6 +122,7 @@ func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
 		{Spec{"a/b", 1, nil}, ErrInvalidName},
 		{Spec{"a", 0, nil}, ErrInvalidPartitions},
 		{Spec{"a", 1, Config{CleanupPolicy: "compact, delete"}}, nil},
+		{Spec{"a", 1, Config{CleanupPolicy: "", MaxMessageBytes: "20971520"}}, nil},
 		{Spec{"a", 1, Config{CleanupPolicy: "compact,shred"}}, ErrInvalidConfig},
 		{Spec{"a", 1, Config{CleanupPolicy: "compact", TableRetentionMs: "-1"}}, ErrInvalidConfig},
 		{Spec{"a", 1, Config{CleanupPolicy: "compact", MinCompactionLagMs: "2", MaxCompactionLagMs: "1"}}, ErrInvalidConfig},
@@ -130,8 +131,10 @@ func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
 		{Spec{"a", 1, Config{TableLagMs: "1"}}, ErrInvalidConfig},
 		{Spec{"a", 1, Config{"segment.bytes": "banana"}}, ErrInvalidConfig},
 		{Spec{"a", 1, Config{"min.cleanable.dirty.ratio": "NaN"}}, ErrInvalidConfig},
-		{Spec{"a", 1, Config{"message.timestamp.before.max.ms": "1000"}}, ErrInvalidConfig},
-		{Spec{"a", 1, Config{"message.timestamp.after.max.ms": "1000"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{TimestampBeforeMaxMs: "-1"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{TimestampAfterMaxMs: "soon"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{TimestampType: "CommitTime"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{RetentionBytes: "1GB"}}, ErrInvalidConfig},
 	} {
 		if err := c.Validate(); !errors.Is(err, c.want) {
 			t.Errorf("%v: got %v, want %v", c.Spec, err, c.want)

@@ -40,26 +40,33 @@ type Deleter struct {
 // The stream loses the events at once. Compactors then take them out of the table:
 // see FollowsStarts.
 func (d Deleter) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32]record.Offset) (index.Offsets, error) {
-	return d.insist(ctx, id, starts, topic.Forever)
+	return d.insist(ctx, id, starts, nil)
 }
 
 // Expire raises starts past events that have outlived a retention. It does
 // nothing, and reports false, if the topic has been given a longer one since.
 func (d Deleter) Expire(ctx context.Context, id topic.ID, starts map[int32]record.Offset, retention time.Duration) (bool, error) {
-	_, err := d.insist(ctx, id, starts, retention)
+	return d.expireIf(ctx, id, starts, func(now topic.Config) bool { return now.Retention() <= retention })
+}
+
+// A settingsCheck reports whether a topic's present settings still ask for some starts.
+type settingsCheck func(topic.Config) bool
+
+func (d Deleter) expireIf(ctx context.Context, id topic.ID, starts map[int32]record.Offset, stillDue settingsCheck) (bool, error) {
+	_, err := d.insist(ctx, id, starts, stillDue)
 	if errors.Is(err, errRetentionRaised) {
 		return false, nil
 	}
 	return err == nil, err
 }
 
-// insist raises starts, provided that the topic's retention is at most maxRetention.
-func (d Deleter) insist(ctx context.Context, id topic.ID, starts map[int32]record.Offset, maxRetention time.Duration) (index.Offsets, error) {
+// insist raises starts, provided that they are stillDue, if that is not nil.
+func (d Deleter) insist(ctx context.Context, id topic.ID, starts map[int32]record.Offset, stillDue settingsCheck) (index.Offsets, error) {
 	retry := backoff.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
 	tries, conflicts := 0, 0
 	for {
 		// Raising a start twice does no harm, so an unknown outcome is just tried again.
-		now, err := d.raise(ctx, id, starts, maxRetention)
+		now, err := d.raise(ctx, id, starts, stillDue)
 		switch {
 		case errors.Is(err, catalog.ErrConflict):
 			conflicts++
@@ -81,13 +88,13 @@ func (d Deleter) insist(ctx context.Context, id topic.ID, starts map[int32]recor
 	}
 }
 
-func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record.Offset, maxRetention time.Duration) (index.Offsets, error) {
+func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record.Offset, stillDue settingsCheck) (index.Offsets, error) {
 	set := d.Topics.Current()
 	t := set.ByID(id)
 	if t == nil {
 		return nil, topic.ErrNotFound
 	}
-	if t.Config.Retention() > maxRetention {
+	if stillDue != nil && !stillDue(t.Config) {
 		return nil, errRetentionRaised
 	}
 	roots, _, err := index.ReadRoots(ctx, d.Catalog, catalog.Latest, id)
@@ -112,7 +119,7 @@ func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record
 		return nil, err
 	}
 	txn := root.Swap(id, next, nil)
-	if maxRetention != topic.Forever {
+	if stillDue != nil {
 		txn.If = append(txn.If, set.Unchanged(t))
 	}
 	exists := func(newer *topic.Set) bool { return newer.ByID(id) != nil }

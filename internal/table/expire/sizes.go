@@ -1,0 +1,229 @@
+package expire
+
+// retention.bytes limits what each partition takes in table files. Only a file's footer tells how
+// it is shared among its partitions, and a commit must not wait for reads, so this has a loop of
+// its own. It only raises the starts, as DeleteRecords does. See journal/retention-by-size.md.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/loading"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// Passes come four times in a grace period, within these bounds.
+	minSizesPause, maxSizesPause = time.Second, time.Minute
+	// maxFooterReads is how many footers are read at once.
+	maxFooterReads = 16
+	// sliceCacheBytes holds the slices of a few terabytes of events. Beyond that, footers are read again.
+	sliceCacheBytes = 32 << 20
+	// slackShare lets a partition pass its limit by an eighth. Each rise of a start has a file rewritten.
+	slackShare = 8
+	// leastRecordBytes is what a record takes in a Kafka batch beside its key, value and headers.
+	leastRecordBytes = 7
+)
+
+// SizesConfig is what Sizes needs.
+type SizesConfig struct {
+	Deleter Deleter
+	Store   objstore.Store
+	Grace   time.Duration
+	Owns    func(index.Band) bool // a hint: whether the band is this node's
+	Logger  *slog.Logger
+}
+
+// Sizes applies retention.bytes.
+type Sizes struct {
+	SizesConfig
+	slices *loading.Cache[string, []slice] // by file
+	// fitted holds the chains that were within their limit, and need no look until they change.
+	fitted map[sizedChain]bool
+}
+
+// A sizedChain is one band of a table, at one version of the table and of the topic's settings.
+type sizedChain struct {
+	topic *topic.Topic
+	band  index.Band
+	root  catalog.Revision
+}
+
+// A slice is one partition's events in one page group. It is the least that expires.
+type slice struct {
+	partition int32
+	end       record.Offset
+	bytes     int64
+}
+
+// NewSizes returns a Sizes.
+func NewSizes(cfg SizesConfig) *Sizes {
+	const entryBytes, sliceBytes = 256, 24
+	weigh := func(file []slice) int { return entryBytes + cap(file)*sliceBytes }
+	return &Sizes{SizesConfig: cfg, slices: loading.NewCache[string](sliceCacheBytes, weigh)}
+}
+
+// Run works until ctx ends.
+func (s *Sizes) Run(ctx context.Context) {
+	var patience catalog.Patience
+	for backoff.Sleep(ctx, min(max(s.Grace/4, minSizesPause), maxSizesPause)) == nil {
+		err := s.Apply(ctx)
+		if patience.Exhausted(err) && ctx.Err() == nil {
+			s.Logger.Warn("cannot apply retention.bytes; will try again", "error", err)
+		}
+	}
+}
+
+// Apply makes one pass. One topic's failure does not stop the others.
+func (s *Sizes) Apply(ctx context.Context) error {
+	var errs []error
+	fitted := map[sizedChain]bool{}
+	for _, t := range s.Deleter.Topics.Current().All() {
+		if t.Config.RetentionBytes() == topic.Unbounded {
+			continue
+		}
+		if err := s.applyTo(ctx, t, fitted); err != nil {
+			errs = append(errs, fmt.Errorf("topic %s: %w", t.Name, err))
+		}
+	}
+	s.fitted = fitted
+	return errors.Join(errs...)
+}
+
+func (s *Sizes) applyTo(ctx context.Context, t *topic.Topic, fitted map[sizedChain]bool) error {
+	if !slices.ContainsFunc(t.Shares(), func(share topic.Share) bool { return s.Owns(index.BandOf(share.Lane)) }) {
+		return nil
+	}
+	roots, _, err := index.ReadRoots(ctx, s.Deleter.Catalog, catalog.Latest, t.ID)
+	if err != nil {
+		return err
+	}
+	for _, band := range roots[0].Bands() {
+		if !s.Owns(band) {
+			continue
+		}
+		chain := sizedChain{t, band, roots[0].Revision}
+		if !s.fitted[chain] {
+			if err := s.fit(ctx, t, roots[0], band); err != nil {
+				return err
+			}
+		}
+		fitted[chain] = true
+	}
+	return nil
+}
+
+// fit raises the starts of a chain's partitions that are over the limit.
+func (s *Sizes) fit(ctx context.Context, t *topic.Topic, root *index.Root, band index.Band) error {
+	limit := t.Config.RetentionBytes()
+	starts, err := s.Deleter.Index.Starts(ctx, root)
+	if err != nil {
+		return err
+	}
+	var files []*index.Node
+	var chainBytes int64
+	for file, err := range s.Deleter.Index.Walk(ctx, root, band, func(*index.Node) bool { return true }) {
+		if err != nil {
+			return err
+		}
+		if file.HasObject() && !file.AllBelow(starts) {
+			files = append(files, file)
+			chainBytes += file.Size
+		}
+	}
+	if chainBytes <= limit {
+		return nil // even if one partition had it all
+	}
+
+	chain := make([][]slice, len(files))
+	var reads errgroup.Group
+	reads.SetLimit(maxFooterReads)
+	for i, file := range files {
+		reads.Go(func() (err error) {
+			chain[i], err = s.slices.Get(ctx, file.Object, func() ([]slice, error) { return s.readSlices(ctx, file) })
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	raised := startsWithin(chain, starts, limit)
+	if len(raised) == 0 {
+		return nil
+	}
+	_, err = s.Deleter.expireIf(ctx, t.ID, raised, func(now topic.Config) bool { return now.RetentionBytes() <= limit })
+	return err
+}
+
+func (s *Sizes) readSlices(ctx context.Context, file *index.Node) ([]slice, error) {
+	data, err := s.Store.Get(ctx, file.Object, file.Footer)
+	if err != nil {
+		return nil, err
+	}
+	footer, err := tablefile.ParseFooter(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Object, err)
+	}
+	return slicesOf(footer.Groups), nil
+}
+
+// slicesOf shares each page group's stored bytes among its partitions, by the size of their events.
+// No slice counts for more than it would take uncompressed, so tiny files do not make it expire early.
+func slicesOf(groups []tablefile.Group) (all []slice) {
+	plainBytes := func(run tablefile.Run) int64 { return run.Bytes + leastRecordBytes*int64(run.Rows()) }
+	for _, group := range groups {
+		var plain int64
+		for _, run := range group.Runs {
+			plain += plainBytes(run)
+		}
+		stored := min(group.Length, plain)
+		for _, run := range group.Runs {
+			all = append(all, slice{run.Partition, run.End, plainBytes(run) * stored / plain})
+		}
+	}
+	return all
+}
+
+// startsWithin returns the new start of each partition that is over the limit by more than the slack.
+// chain has each file's slices, oldest first. What a partition keeps is never less than the limit.
+func startsWithin(chain [][]slice, starts index.Offsets, limit int64) map[int32]record.Offset {
+	type tally struct {
+		kept, excess int64
+		start        record.Offset
+	}
+	tallies := map[int32]tally{}
+	for _, file := range slices.Backward(chain) {
+		for _, s := range slices.Backward(file) {
+			if s.end <= starts.At(s.partition) {
+				continue
+			}
+			t := tallies[s.partition]
+			if t.kept < limit {
+				t.kept += s.bytes
+			} else {
+				t.excess += s.bytes
+				t.start = max(t.start, s.end)
+			}
+			tallies[s.partition] = t
+		}
+	}
+	raised := map[int32]record.Offset{}
+	for partition, t := range tallies {
+		if t.excess > limit/slackShare {
+			raised[partition] = t.start
+		}
+	}
+	return raised
+}
