@@ -5,6 +5,7 @@ package kafka
 //   - Any broker serves any partition. Leader epochs, racks and replica ids are ignored.
 //   - Batches are not the ones that were produced: they are joined, without a producer,
 //     and compressed only if the topic or the broker asks. Each record is as it was.
+//   - Those of a LogAppendTime topic are cut anew, and marked (fetch_append_time.go).
 //   - A consumer gets past a hole by the batch before or after it. If there is neither,
 //     it gets a commit marker that ends no transaction. See docs/concepts/holes.md.
 //   - There are no transactions, so both isolation levels read the same.
@@ -144,11 +145,12 @@ func (c *conn) planFetch(r *request, f *fetchCall, finder *topicFinder) *kerr.Er
 
 // finishFetch turns what was read into what is sent. late is the partition that catchUp has widened, or nil.
 func (c *conn) finishFetch(r *request, f *fetchCall, late *read.PartitionFetch) {
+	began := r.startWork()
 	if late != nil {
-		began := r.startWork()
 		c.catchUp.join(late)
-		r.endWork(began, 0)
 	}
+	f.markAppendTimes()
+	r.endWork(began, 0)
 	paid := c.payForFetched(r, f)
 	c.bookmarks.note(f)
 	c.noteGuest(r, f)
@@ -167,7 +169,7 @@ func (c *conn) finishFetch(r *request, f *fetchCall, late *read.PartitionFetch) 
 
 	// A quota counts the bytes before they are compressed.
 	found := f.foundBytes()
-	began := r.startWork()
+	began = r.startWork()
 	if f.limits.MarkAtOnce {
 		c.markers.hide(f)
 	}

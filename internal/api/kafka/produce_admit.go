@@ -7,6 +7,7 @@ package kafka
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -55,6 +56,8 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 	if p.Relayed {
 		return nil
 	}
+
+	p.applyTimestampRules(time.Now().UnixMilli())
 
 	// May a producer that the partition does not know start here?
 	c.gaps.markResumers(p)
@@ -122,7 +125,7 @@ func (p *produceCall) place(finder *topicFinder) {
 			}
 			b.Topic = t
 			if len(b.Records) > maxBytes {
-				b.Err = fmt.Errorf("%w: it has %d bytes, and the topic's %s is %d",
+				b.Err = fmt.Errorf("%w: it has %d bytes, and by the topic's %s may have %d",
 					record.ErrTooLarge, len(b.Records), topic.MaxMessageBytes, maxBytes)
 			}
 		}

@@ -64,13 +64,13 @@ func encodeProduced(out *encoder, version int16, b *ingest.Batch) {
 	out.Int16(code)
 	out.Int64(offset)
 	if version >= 2 {
-		out.Int64(record.NoTimestamp) // log append time
+		out.Int64(appendTime(b))
 	}
 	if version >= 5 {
 		out.Int64(0) // log start offset
 	}
 	if version >= 8 {
-		out.Length(0) // errors of single records
+		encodeRecordErrors(out, b.Err)
 		out.StringOrNull(errorMessage(b.Err))
 	}
 	out.NoTags()

@@ -86,7 +86,7 @@ func (o *offer) takeFingerprints(secret *lane.Secret) {
 // stampedByClock reports whether all of b's timestamps may be readings that a retry would take again.
 func (b *Batch) stampedByClock() bool {
 	if b.Restamping != RestampsTogether {
-		return b.Restamping == RestampsEach
+		return b.Restamping != KeepsTimestamps
 	}
 	events := b.Events()
 	for range b.Count {

@@ -65,6 +65,9 @@ const (
 	RestampsTogether
 	// RestampsEach is for one that reads its clock for each event of each attempt.
 	RestampsEach
+	// StampedByBroker is for a topic with LogAppendTime, where each attempt gets one new timestamp.
+	// If such a batch is a retry, its MaxTimestamp becomes the original's, or none if that is gone.
+	StampedByBroker
 )
 
 // A Stream reads what has been committed.
@@ -101,6 +104,9 @@ func (r retry) whole() bool { return r.original.Within == 0 && r.original.Count 
 // restamping is how r's timestamps may differ from the stored ones. A producer that restamps has one batch
 // of a partition in flight, so it has taken its numbers back if r is anything but a remembered batch.
 func (r retry) restamping() Restamping {
+	if r.Restamping == StampedByBroker {
+		return RestampsEach // however old the original is, and however it was cut
+	}
 	if r.trace != nil || !r.whole() {
 		return KeepsTimestamps
 	}
@@ -121,8 +127,9 @@ func (w *Writer) answerRetries(running context.Context, retries []retry, id lane
 			switch {
 			case r.original.Count > 0:
 				r.Offset, r.Err = w.originalOffset(ctx, r)
-			case r.WriteOnly, traceErr != nil:
-				// A search would compare it with other users' events, or the trace may succeed next time.
+			case r.WriteOnly, r.Restamping == StampedByBroker, traceErr != nil:
+				// A search would compare it with other users' events, or has no timestamps to go by,
+				// or the trace may succeed next time.
 				r.Offset, r.Err = -1, cmp.Or(traceErr, errEntriesGone)
 			default:
 				r.Offset, r.Err = w.search(ctx, r)
@@ -192,6 +199,9 @@ func (w *Writer) originalOffset(ctx context.Context, r retry) (record.Offset, er
 	if err != nil {
 		return -1, err
 	}
+	if r.Restamping == StampedByBroker {
+		r.MaxTimestamp = c.lastTimestamp
+	}
 	return r.first(), nil
 }
 
@@ -237,7 +247,7 @@ func (r retry) fits(fingerprint record.Fingerprint, sender signature) bool {
 	}
 	// The original's may leave the timestamps out, even if r keeps its own: it may
 	// have come on a connection that told less of its producer.
-	mayIgnoreTimestamps := r.Restamping == KeepsTimestamps || r.trace == nil && r.stampedByClock()
+	mayIgnoreTimestamps := r.Restamping == KeepsTimestamps || r.Restamping == StampedByBroker || r.trace == nil && r.stampedByClock()
 	return mayIgnoreTimestamps && sender.signed(fingerprint, r.ContentDigest())
 }
 
@@ -247,12 +257,14 @@ type comparison struct {
 	otherContent bool // some key, value or header differs
 	changes      timestampChanges
 
+	lastTimestamp int64 // of the stored events
+
 	// These are the digests of the stored events, with and without timestamps, if the retry is WriteOnly.
 	stored, storedContent record.Digest
 }
 
 func (w *Writer) compare(ctx context.Context, r retry) (comparison, error) {
-	var c comparison
+	c := comparison{lastTimestamp: record.NoTimestamp}
 	sent, next := r.Events(), r.first()
 	// Many small retries come at once after a failure, and each should read only its own events.
 	maxBytes := min(readBackLimits.MaxBytes, record.HeaderBytes+len(r.Records))
@@ -264,6 +276,7 @@ func (w *Writer) compare(ctx context.Context, r retry) (comparison, error) {
 		next++
 
 		c.compared++
+		c.lastTimestamp = stored.Timestamp
 		c.otherContent = c.otherContent || !event.SameContent(stored)
 		c.changes.add(stored.Timestamp, event.Timestamp)
 		if r.WriteOnly {

@@ -125,6 +125,7 @@ func (p *part) finish() {
 	for i, origin := range p.origins {
 		b := &p.whole.Batches[origin]
 		b.Offset = p.Batches[i].Offset
+		b.MaxTimestamp = p.Batches[i].MaxTimestamp
 		b.Err = p.Batches[i].Err
 		// This broker's refusal does not prove that the other wrote nothing.
 		if p.sent && b.Err != nil && !errors.Is(b.Err, topic.ErrNotFound) {

@@ -159,6 +159,7 @@ func (f *flight) readResults(reply []byte) (decided int, _ error) {
 		for i := range p.Batches {
 			r := &results[i].Partitions[0]
 			p.Batches[i].Offset = record.Offset(r.BaseOffset)
+			p.Batches[i].MaxTimestamp = r.LogAppendTime
 			p.Batches[i].Err = verdicts[r.ErrorCode]
 		}
 		results = results[len(p.Batches):]

@@ -1,0 +1,66 @@
+package record
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestStampingChangesOnlyTheTimestamps(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const now = 1_800_000_000_000
+		sent, want := NewBuilder(nil, 0), NewBuilder(nil, 0)
+		for range rapid.IntRange(1, 100).Draw(t, "count") {
+			// Values of about 60 bytes make the length of a record shrink by a byte.
+			r := Record{Timestamp: rapid.Int64Range(0, 1<<30).Draw(t, "time"), Value: rapid.SliceOfN(rapid.Byte(), 50, 70).Draw(t, "value")}
+			sent.Add(&r)
+			r.Timestamp = now
+			want.Add(&r)
+		}
+		batch, err := Parse(sent.Finish(), 1<<20)
+		if err := errors.Join(err, batch.Stamp(now)); err != nil {
+			t.Fatal(err)
+		}
+		if !bytes.Equal(batch.AppendTo(nil), want.Finish()) {
+			t.Fatal("it differs from a batch that was built with that time")
+		}
+	})
+}
+
+func TestNeitherStampingNorMarkingBlessesDamage(t *testing.T) {
+	builder := NewBuilder(nil, 0)
+	builder.Add(&Record{Timestamp: 1, Value: []byte("value")})
+	wire := builder.Finish()
+	batch, err := Parse(wire, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wire[len(wire)-2] ^= 1
+	if _, err := Built(wire).AsAppendTime(0); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("marking: %v", err)
+	}
+	if err := batch.Stamp(2); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("stamping: %v", err)
+	}
+}
+
+func TestBatchesOfAppendTimeKeepOffsetsTimestampsAndHoles(t *testing.T) {
+	builder := NewBuilder(nil, 0)
+	for i, timestamp := range []int64{5, 5, 5, 7, 6, 6} {
+		builder.SkipTo(Offset(10 * i))
+		builder.Add(&Record{Timestamp: timestamp})
+	}
+	batches, err := Built(builder.Finish()).Stretched(99).AsAppendTime(10)
+	want := [][4]int64{{10, 21, 5, 2}, {30, 31, 7, 1}, {40, 99, 6, 2}}
+	if err != nil || len(batches) != len(want) {
+		t.Fatalf("%d batches, %v", len(batches), err)
+	}
+	for i, b := range batches {
+		got := [4]int64{int64(b.First()), int64(b.End()), b.MaxTimestamp(), int64(b.count())}
+		if got != want[i] || !b.intact() || b[atAttributes+1] != appendTimeMask {
+			t.Errorf("batch %d has first, end, time and count %v, and attributes %d", i, got, b[atAttributes+1])
+		}
+	}
+}
