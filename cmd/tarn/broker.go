@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/internal/node/heap"
 	"github.com/tarnhq/tarn/internal/node/login"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
@@ -42,10 +43,8 @@ type brokerCmd struct {
 	Writers        string        `default:"auto" enum:"auto,all" help:"Which brokers are sent writes: auto is as many as the load needs, and the rest stand ready; all is every one, which costs more PUTs and CPU. If any broker says all, all write."`
 	MemoryMib      int           `default:"2560" help:"MiB of memory that the process stays within."`
 	GroupRetention time.Duration `default:"168h" help:"How long a consumer group with no members and no commits keeps its offsets."`
-	// Lets clients that expect it create topics by asking for them; that gain was not measured. Off because a mistyped
-	// name would become a topic and a table. Turn it on in development, or for a client that cannot create topics. No
-	// journal entry covers it.
-	AutoCreatePartitions int32 `placeholder:"N" help:"Create a topic with this many partitions when a client asks for one that does not exist. Default: never."`
+
+	AutoCreatePartitions int32 `default:"1" help:"Create a topic with this many partitions when a client first uses it, if the ACLs allow that. 0 turns this off."`
 	// A codec saves consumers' bandwidth: three to four times by estimate, not measured. Off because it costs CPU for
 	// each reader, and KafkaJS and kafka-python lack codecs. Set it where bandwidth is dear and all clients have the
 	// codec. See journal/late-consumers.md.
@@ -84,6 +83,9 @@ const mostBacklog = 4000
 func (c *brokerCmd) Validate() error {
 	if c.MaxBacklog < 1 || c.MaxBacklog > mostBacklog {
 		return fmt.Errorf("--max-backlog must be from 1 to %d", mostBacklog)
+	}
+	if c.AutoCreatePartitions < 0 || c.AutoCreatePartitions > topic.MaxPartitions {
+		return fmt.Errorf("--auto-create-partitions must be from 0 to %d", topic.MaxPartitions)
 	}
 	if c.WriterEvents < 0 {
 		return errors.New("--writer-events must not be negative")

@@ -5,7 +5,7 @@ package kafka
 //   - The replication factor is checked and then ignored: durability is the object
 //     store's. Of a manual assignment, only the number of partitions counts.
 //   - The request's timeout bears only on the wait for the transcript. Success means that every broker knows the topic.
-//   - Compacted topics, and other settings that Tarn cannot honour, are refused.
+//   - A setting that Tarn does not know is refused.
 //   - So is a name by which SQL already finds another topic, such as one that differs only in case.
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -107,10 +108,14 @@ func (s *Server) create(ctx context.Context, spec topic.Spec, validateOnly bool)
 }
 
 // autoCreate makes a topic that a client asked about.
-func (s *Server) autoCreate(ctx context.Context, who *caller, name string) (*topic.Topic, error) {
+func (c *conn) autoCreate(who *caller, name string) (*topic.Topic, error) {
 	if err := who.toCreate(name); err != nil {
 		return nil, err
 	}
+	// A request that has waited through this broker's absence must not bring back a topic that was deleted meanwhile.
+	s := c.server
+	veto := &staleVeto{router: s.cfg.Router, opened: c.sentAfter}
+	ctx := cluster.WithVeto(c.charging(who), veto.check)
 	_, err := s.create(ctx, topic.Spec{Name: name, Partitions: s.cfg.AutoCreatePartitions}, false)
 	if err == nil || errors.Is(err, topic.ErrExists) {
 		finder := s.topicFinder(ctx, who.to(access.Describe))

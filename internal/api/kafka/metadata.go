@@ -194,7 +194,7 @@ func (c *conn) describe(who *caller, req *kmsg.MetadataRequest) (topics []descri
 				d.err = err
 			} else if mayCreate > 0 {
 				mayCreate--
-				d.topic, d.err = c.server.autoCreate(c.charging(who), who, d.ref.name)
+				d.topic, d.err = c.autoCreate(who, d.ref.name)
 			}
 		}
 		topics = append(topics, d)
