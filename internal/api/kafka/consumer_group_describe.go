@@ -6,6 +6,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -27,14 +28,17 @@ func (s *Server) consumerGroupDescribe(ctx context.Context, who *caller, req *km
 		}
 		out := kmsg.NewConsumerGroupDescribeResponseGroup()
 		out.AuthorizedOperations = who.operations(req.IncludeAuthorizedOperations, access.Group(name))
+		if errors.Is(err, kerr.GroupIDNotFound) {
+			out.ErrorMessage = groupNotFound(name)
+		}
 		if out.Group, out.ErrorCode = name, groupCode(err); err == nil {
 			out.State, out.Epoch, out.AssignmentEpoch, out.AssignorName = string(d.Phase), d.Generation, d.TargetEpoch, d.Protocol
 			for _, m := range d.Members {
 				out.Members = append(out.Members, kmsg.ConsumerGroupDescribeResponseGroupMember{
 					MemberID: m.ID, InstanceID: orNull(m.InstanceID), RackID: orNull(m.Rack), MemberEpoch: m.Epoch,
 					ClientID: m.ClientID, ClientHost: describedHost(m), MemberType: memberTypeConsumer,
-					SubscribedTopics: m.Topics, SubscribedTopicRegex: orNull(m.Pattern),
-					Assignment: s.namedAssignment(who, m.Assigned), TargetAssignment: s.namedAssignment(who, m.Target),
+					SubscribedTopics: m.Topics, SubscribedTopicRegex: &m.Pattern,
+					Assignment: s.namedAssignment(who, m.Held()), TargetAssignment: s.namedAssignment(who, m.Target),
 				})
 			}
 		}

@@ -9,6 +9,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -53,7 +54,7 @@ func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *k
 		return err
 	})
 	if err != nil {
-		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: groupCode(err), ErrorMessage: new(err.Error())}
+		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: groupCode(err), ErrorMessage: new(explainHeartbeat(req, err))}
 	}
 
 	who.groups.toldUnder = who.rights
@@ -70,4 +71,17 @@ func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *k
 		}
 	}
 	return resp
+}
+
+// explainHeartbeat returns the message for a refusal, which clients put into their exception.
+func explainHeartbeat(req *kmsg.ConsumerGroupHeartbeatRequest, err error) string {
+	switch {
+	case req.Group == "":
+		return "GroupId can't be empty."
+	case errors.Is(err, kerr.UnsupportedAssignor):
+		return "ServerAssignor " + orEmpty(req.ServerAssignor) + " is not supported. Supported assignors: uniform, range."
+	case errors.Is(err, kerr.GroupIDNotFound):
+		return "The group has members of the classic protocol. Stop them all first; its offsets stay."
+	}
+	return err.Error()
 }

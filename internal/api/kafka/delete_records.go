@@ -2,7 +2,7 @@ package kafka
 
 // DeleteRecords, versions 0 to 2.
 //
-//   - Only the stream loses the events. SQL sees them until their files expire.
+//   - The stream loses the events at once. The table follows, unless it has a retention of its own.
 //   - Any broker answers for any partition. The request's timeout bears only on the wait for the transcript.
 //   - Other brokers may serve the deleted events for a few seconds more.
 

@@ -95,10 +95,14 @@ func (s *Server) brokerConfigs() (configs []describedConfig) {
 	var defaults topic.Config
 	for _, pair := range [][2]string{
 		{"auto.create.topics.enable", strconv.FormatBool(s.cfg.AutoCreatePartitions > 0)},
+		{"compression.type", defaults.Value(topic.CompressionType)},
 		{"connections.max.idle.ms", strconv.FormatInt(idleLimit.Milliseconds(), 10)},
 		{"default.replication.factor", "1"},
 		{"delete.topic.enable", "true"},
 		{"fetch.max.bytes", strconv.Itoa(maxFetchBytes)},
+		{"log.cleanup.policy", defaults.Value(topic.CleanupPolicy)},
+		{"log.message.timestamp.type", defaults.Value(topic.TimestampType)},
+		{"log.retention.bytes", defaults.Value(topic.RetentionBytes)},
 		{"log.retention.ms", defaults.Value(topic.RetentionMs)},
 		{"max.connections", strconv.Itoa(s.maxConnections())},
 		{"message.max.bytes", defaults.Value(topic.MaxMessageBytes)},

@@ -25,7 +25,9 @@ func (s *Server) describeGroups(ctx context.Context, who *caller, req *kmsg.Desc
 		out.Group, out.ErrorCode, out.State, out.ProtocolType = name, groupCode(err), string(d.Phase), d.ProtocolType
 		out.AuthorizedOperations = who.operations(req.IncludeAuthorizedOperations, access.Group(name))
 		if errors.Is(err, kerr.GroupIDNotFound) {
-			if out.State = "Dead"; req.Version < 6 {
+			out.State = "Dead"
+			out.ErrorMessage = groupNotFound(name)
+			if req.Version < 6 {
 				out.ErrorCode = 0
 			}
 		}
@@ -39,6 +41,9 @@ func (s *Server) describeGroups(ctx context.Context, who *caller, req *kmsg.Desc
 		return out
 	})}
 }
+
+// groupNotFound is what Kafka's tools show. Without the name, a user who asked about several groups cannot tell which.
+func groupNotFound(name string) *string { return new("Group " + name + " not found.") }
 
 // describedHost writes an address as Kafka prints it, which is what tools expect.
 func describedHost(m membership.Member) string { return "/" + m.ClientHost }

@@ -3,7 +3,7 @@ package kafka
 // IncrementalAlterConfigs, versions 0 and 1.
 //
 //   - Only topics can be altered.
-//   - The one setting that is a list is cleanup.policy.
+//   - Only the settings of listSettings can be appended to or subtracted from.
 
 import (
 	"context"
@@ -16,7 +16,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-const listSetting = "cleanup.policy"
+var listSettings = []string{
+	topic.CleanupPolicy, topic.TableBloomColumns, "follower.replication.throttled.replicas", "leader.replication.throttled.replicas",
+}
 
 func (s *Server) incrementalAlterConfigs(ctx context.Context, who *caller, req *kmsg.IncrementalAlterConfigsRequest) *kmsg.IncrementalAlterConfigsResponse {
 	resp := kmsg.NewPtrIncrementalAlterConfigsResponse()
@@ -49,8 +51,8 @@ func alterConfig(config topic.Config, c kmsg.IncrementalAlterConfigsRequestResou
 		delete(config, c.Name)
 		return nil
 	case kmsg.IncrementalAlterConfigOpAppend, kmsg.IncrementalAlterConfigOpSubtract:
-		if c.Name != listSetting || c.Value == nil {
-			return refusal{kerr.InvalidConfig, "only a value of " + listSetting + " can be appended or subtracted"}
+		if !slices.Contains(listSettings, c.Name) {
+			return refusal{kerr.InvalidConfig, c.Name + " is not a list, so it can only be set or deleted"}
 		}
 		list := listItems(config.Value(c.Name))
 		for _, item := range listItems(*c.Value) {

@@ -50,6 +50,9 @@ type Progress struct {
 	Granted []Grant `json:"Granted,omitempty"`
 }
 
+// Held returns the partitions that the member may still be reading.
+func (p *Progress) Held() Partitions { return p.Assigned.with(p.Revoking) }
+
 // A HeartbeatRequest is a member's heartbeat. What is nil or negative has not changed.
 type HeartbeatRequest struct {
 	Caller               // Generation is the member's epoch
