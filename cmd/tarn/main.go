@@ -28,6 +28,7 @@ type cli struct {
 	Topic   topicCmd   `cmd:"" group:"everyday" help:"Create, list, describe or delete topics."`
 	Produce produceCmd `cmd:"" group:"everyday" help:"Write lines to a topic."`
 	Consume consumeCmd `cmd:"" group:"everyday" help:"Print the events of a topic."`
+	Schema  schemaCmd  `cmd:"" group:"everyday" help:"Import the schemas of another registry."`
 	User    userCmd    `cmd:"" group:"everyday" help:"Set, list or delete the users of a secured cluster."`
 	ACL     aclCmd     `cmd:"" name:"acl" group:"everyday" help:"Grant, list or withdraw the rights of users."`
 	Quota   quotaCmd   `cmd:"" group:"everyday" help:"List, set or delete the limits on how fast clients may go."`

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/sr"
+
+	"github.com/tarnhq/tarn/internal/cli/client"
+	"github.com/tarnhq/tarn/internal/cli/command"
+	"github.com/tarnhq/tarn/internal/node/login"
+)
+
+// registryTimeout bounds one request. A broker gives up on its own after 10 s.
+const registryTimeout = 30 * time.Second
+
+type schemaCmd struct {
+	command.ClusterFlags
+	Registry string          `placeholder:"URL" help:"A broker's HTTP address, in place of --cluster."`
+	Import   schemaImportCmd `cmd:"" help:"Copy all schemas from another registry, with their ids, versions and compatibility levels. Run it again to copy what is new."`
+}
+
+// ProvideRegistry is how kong gives the subcommands their client.
+func (c *schemaCmd) ProvideRegistry() (*sr.Client, error) {
+	address, user, err := c.registry()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{DialTLSContext: login.DialTLS(user.CA)}
+	options := []sr.ClientOpt{sr.URLs(address), sr.HTTPClient(&http.Client{Transport: transport, Timeout: registryTimeout})}
+	if user.User != "" {
+		options = append(options, sr.BasicAuth(user.User, user.Password))
+	}
+	return sr.NewClient(options...)
+}
+
+func (c *schemaCmd) registry() (address string, _ login.Login, _ error) {
+	if c.Registry != "" {
+		user, err := c.Over(login.Login{})
+		return c.Registry, user, err
+	}
+	info, err := c.Load()
+	return info.Registry, info.Security.Login, err
+}
+
+type schemaImportCmd struct {
+	From string `required:"" placeholder:"URL" help:"The other registry. If it needs a login, set TARN_FROM to https://USER:PASSWORD@HOST:PORT instead."`
+}
+
+func (c *schemaImportCmd) Run(ctx context.Context, registry *sr.Client) error {
+	address, err := url.Parse(c.From)
+	if err != nil || address.Host == "" {
+		return errors.New("--from must be a URL, such as http://registry:8081")
+	}
+	options := []sr.ClientOpt{sr.HTTPClient(&http.Client{Timeout: registryTimeout})}
+	if address.User != nil {
+		password, _ := address.User.Password()
+		options = append(options, sr.BasicAuth(address.User.Username(), password))
+		address.User = nil // errors quote the address
+	}
+	other, err := sr.NewClient(append(options, sr.URLs(address.String()))...)
+	if err != nil {
+		return err
+	}
+	added, err := client.ImportSchemas(ctx, other, registry)
+	_, printErr := fmt.Printf("imported %d versions\n", added)
+	return errors.Join(err, printErr)
+}
