@@ -4,53 +4,15 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"net"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
-	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/test/harness"
 )
-
-// startKafka runs one Apache Kafka node, and returns its address.
-func startKafka(t *testing.T) string {
-	port, release, err := up.ReservePorts()
-	harness.Must(t, err)
-	t.Cleanup(release)
-	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", port)
-	settings := filepath.Join(dir, "server.properties")
-	harness.Must(t, os.WriteFile(settings, fmt.Appendf(nil, `process.roles=broker,controller
-node.id=0
-listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
-controller.listener.names=CONTROLLER
-controller.quorum.voters=0@127.0.0.1:%[2]d
-log.dirs=%s/log
-log.cleaner.enable=false
-log.retention.ms=-1
-auto.create.topics.enable=false
-offsets.topic.replication.factor=1
-offsets.topic.num.partitions=1
-group.initial.rebalance.delay.ms=0
-`, address, port+1, dir), 0o600))
-	format := java(t, "kafka.tools.StorageTool", "format", "--cluster-id", "AAAAAAAAAAAAAAAAAAAAAg", "--config", settings)
-	harness.Output(t, exec.CommandContext(patiently(t), format[0], format[1:]...))
-	start(t, java(t), "kafka.Kafka", settings)
-	harness.Eventually(t, func() error {
-		conn, err := net.Dial("tcp", address)
-		if err == nil {
-			conn.Close()
-		}
-		return err
-	})
-	return address
-}
 
 // A subject is a broker that a script is played to.
 type subject struct {

@@ -27,7 +27,7 @@ type step struct {
 
 func play(t *testing.T, script []step) {
 	tarn := newSubject(t, harness.Start(t, harness.Options{Brokers: 1}).Info().Kafka[0])
-	kafka := newSubject(t, startKafka(t))
+	kafka := newSubject(t, harness.StartKafka(t))
 	for _, step := range script {
 		theirs, ours := step.ask(kafka), step.ask(tarn)
 		if step.differs == "" && ours != theirs || step.differs != "" && (ours != step.differs || ours == theirs) {

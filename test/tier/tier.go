@@ -66,3 +66,13 @@ func FleetIsWanted() bool {
 	// of an hour. Turn it on after any change to what all nodes do. See journal/fleet-on-one-machine.md.
 	return os.Getenv("TARN_TEST_FLEET") == "1"
 }
+
+// KafkaSuite leaves a test to `make test-kafka`, because it starts hundreds of clusters.
+func KafkaSuite(t testing.TB) {
+	t.Helper()
+	// TARN_TEST_KAFKA finds answers that differ from Kafka's. Off because it takes about an hour of a core. Turn it
+	// on after a change to api/kafka or to groups. See journal/kafkas-own-tests.md.
+	if os.Getenv("TARN_TEST_KAFKA") != "1" {
+		t.Skip("Kafka's own tests: run `make test-kafka`")
+	}
+}
