@@ -1,7 +1,7 @@
 # Needs Go, make and a C compiler; test-all also Python, Java, Maven and Node.js. What
 # it installs goes into .tools/. See test/README.md.
 
-.PHONY: build bench bench-analysts demo docs test test-all test-long test-fleet lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
+.PHONY: build bench bench-analysts demo docs test test-all test-long test-fleet test-kafka lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -66,6 +66,10 @@ test-long: build tools
 test-fleet: build
 	TARN_TEST_FLEET=1 $(call e2e,./test/fleet)
 
+# Apache Kafka's own tests of clients, requests and tools.
+test-kafka: build .tools/kafka-suite/installed
+	TARN_TEST_KAFKA=1 $(call e2e,./test/kafkasuite)
+
 promises:
 	scripts/check-promises $(SEED)
 
@@ -88,6 +92,7 @@ modules:
 
 # The slowest come first. tarn-COMMIT is an earlier release, from which a cluster can be upgraded.
 TOOLS = .tools/jvm/installed .tools/engines/installed .tools/clients/installed .tools/bin/moto_server \
+	.tools/estate/installed .tools/postgres/installed \
 	.tools/json-sets/installed .tools/bin/tarn-0abc5be .tools/bin/tarn-ea5e78b .tools/bin/tarn-ed0a052 .tools/bin/kcat .tools/bin/chromium \
 	.tools/bin/etcd .tools/bin/gofakes3 .tools/bin/promtool .tools/bin/kubernetes-validate
 
@@ -108,6 +113,15 @@ all-tools: $(TOOLS)
 .tools/clients/installed: scripts/install-clients $(wildcard test/clients/programs/go/*) \
 		$(addprefix test/clients/programs/,requirements.txt package.json pom.xml)
 	scripts/install-clients
+
+.tools/estate/installed: scripts/install-estate test/estate/programs/pom.xml
+	scripts/install-estate
+
+.tools/postgres/installed: scripts/install-postgres
+	scripts/install-postgres
+
+.tools/kafka-suite/installed: scripts/install-kafka-suite $(wildcard test/kafkasuite/adapter/*)
+	$(call twice,scripts/install-kafka-suite)
 
 .tools/bin/tarn-%:
 	rm -rf .tools/$* && mkdir -p .tools/$*

@@ -73,6 +73,8 @@ figures are from when it was made, and it says where an option was only argued a
 | [kafka-connections](kafka-connections.md) | Two goroutines serve a connection, only Produce runs ahead, and only Produce and Fetch are coded by hand |
 | [librdkafka-connections](librdkafka-connections.md) | A producer that starves is shown more broker ids, so that librdkafka is fast with idempotence on |
 | [stale-requests](stale-requests.md) | There is one rule for requests that their clients have given up on |
+| [log-append-time](log-append-time.md) | The broker stamps a batch at the door, and marks the type only when it is fetched |
+| [moving-an-estate](moving-an-estate.md) | Topics are created on first use, and the way in is stock MirrorMaker with settings that a test takes from the guide |
 | [kafkajs-lost-events](kafkajs-lost-events.md) | KafkaJS can resolve a send that it never finished; we warn of it, and give it no cause that we can avoid |
 
 ## Schemas and table files
@@ -125,6 +127,7 @@ figures are from when it was made, and it says where an option was only argued a
 |---|---|
 | [sweep-fence](sweep-fence.md) | A horizon in the catalog, not an object's age, says what may be deleted |
 | [counting-the-grace-period](counting-the-grace-period.md) | Grace periods are counted in generations, which no clock can hurry |
+| [retention-by-size](retention-by-size.md) | `retention.bytes` counts what a partition takes in table files, by their footers |
 | [agreed-time](agreed-time.md) | The time of day is a vote of the node, the store and the catalog's members |
 
 ## The catalog
@@ -180,6 +183,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [checking-without-a-history](checking-without-a-history.md) | Events are sealed and each offset takes 16 bits, so that every event is checked as it passes |
 | [simulation](simulation.md) | The real nodes and the real checker run in virtual time, with traps at chosen calls |
 | [outside-servers](outside-servers.md) | The tests also run on a stock etcd, moto and gofakes3 |
+| [kafkas-own-tests](kafkas-own-tests.md) | Kafka's compiled tests run under JUnit on clusters that a Go test starts, with a reason for each failure |
 | [test-tiers](test-tiers.md) | `make test` is `go test -short` on clusters that share the machine, and `make test-all` is the rest |
 | [one-queue-for-tests](one-queue-for-tests.md) | All passes share one queue, which admits tests by their recorded cores |
 | [fleet-on-one-machine](fleet-on-one-machine.md) | 200 brokers and 40 compactors run on one machine, at a low rate, and still show three faults |
