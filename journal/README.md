@@ -77,6 +77,8 @@ figures are from when it was made, and it says where an option was only argued a
 | [kafka-connections](kafka-connections.md) | Two goroutines serve a connection, only Produce runs ahead, and only Produce and Fetch are coded by hand |
 | [librdkafka-connections](librdkafka-connections.md) | A producer that starves is shown more broker ids, so that librdkafka is fast with idempotence on |
 | [stale-requests](stale-requests.md) | There is one rule for requests that their clients have given up on |
+| [log-append-time](log-append-time.md) | The broker stamps a batch at the door, and marks the type only when it is fetched |
+| [moving-an-estate](moving-an-estate.md) | Topics are created on first use, and the way in is stock MirrorMaker with settings that a test takes from the guide |
 | [kafkajs-lost-events](kafkajs-lost-events.md) | KafkaJS can resolve a send that it never finished; we warn of it, and give it no cause that we can avoid |
 
 ## Schemas and table files
@@ -110,6 +112,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [costly-tables](costly-tables.md) | A value's work is bounded by its bytes, a table that is too much work gets rounds of its own, and nothing holds a whole backlog |
 | [merge-policy](merge-policy.md) | A busy band is rewritten once, into files of 600 MiB, and others in tiers by rows |
 | [page-groups](page-groups.md) | Engines read row groups of a million rows, and consumers one page of each column |
+| [placed-sum](placed-sum.md) | A row is rendered when it is folded; merges and the scrubber check sums |
 | [backfill](backfill.md) | The index knows which files have leftovers, and a row that is shredded again never loses a cell |
 | [trimming](trimming.md) | Deleted records leave the table in rounds, each to starts that are fixed when it begins |
 | [user-columns-first](user-columns-first.md) | Only the Iceberg schema changes its order, under ids of their own; the shape is not in it |
@@ -128,6 +131,7 @@ figures are from when it was made, and it says where an option was only argued a
 |---|---|
 | [sweep-fence](sweep-fence.md) | A horizon in the catalog, not an object's age, says what may be deleted |
 | [counting-the-grace-period](counting-the-grace-period.md) | Grace periods are counted in generations, which no clock can hurry |
+| [retention-by-size](retention-by-size.md) | `retention.bytes` counts what a partition takes in table files, by their footers |
 | [agreed-time](agreed-time.md) | The time of day is a vote of the node, the store and the catalog's members |
 
 ## The catalog
@@ -185,9 +189,11 @@ figures are from when it was made, and it says where an option was only argued a
 | [checking-without-a-history](checking-without-a-history.md) | Events are sealed and each offset takes 16 bits, so that every event is checked as it passes |
 | [simulation](simulation.md) | The real nodes and the real checker run in virtual time, with traps at chosen calls |
 | [outside-servers](outside-servers.md) | The tests also run on a stock etcd, moto and gofakes3 |
+| [kafkas-own-tests](kafkas-own-tests.md) | Kafka's compiled tests run under JUnit on clusters that a Go test starts, with a reason for each failure |
 | [test-tiers](test-tiers.md) | `make test` is `go test -short` on clusters that share the machine, and `make test-all` is the rest |
 | [one-queue-for-tests](one-queue-for-tests.md) | All passes share one queue, which admits tests by their recorded cores |
 | [fleet-on-one-machine](fleet-on-one-machine.md) | 200 brokers and 40 compactors run on one machine, at a low rate, and still show three faults |
+| [peak-on-claims](peak-on-claims.md) | What the peak showed on separate machines, in three zones |
 | [checks-that-no-longer-fit](checks-that-no-longer-fit.md) | Bugs whose first scripts no longer set their scenes are played at full size by `make test-long`, outside CI |
 | [a-readers-way-through](a-readers-way-through.md) | No decision: where a model that knows Kafka stumbled as it followed one event through the code, and what was mended |
 | [bugs-found](bugs-found.md) | No decision: each bug, what found it, and the test that now guards against it |

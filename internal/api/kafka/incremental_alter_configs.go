@@ -3,7 +3,7 @@ package kafka
 // IncrementalAlterConfigs, versions 0 and 1.
 //
 //   - Only topics can be altered.
-//   - The one setting that is a list, cleanup.policy, can only hold "delete".
+//   - Only the settings of listSettings can be appended to or subtracted from.
 
 import (
 	"context"
@@ -16,7 +16,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-const listSetting = "cleanup.policy"
+var listSettings = []string{
+	topic.CleanupPolicy, topic.TableBloomColumns, "follower.replication.throttled.replicas", "leader.replication.throttled.replicas",
+}
 
 func (s *Server) incrementalAlterConfigs(ctx context.Context, who *caller, req *kmsg.IncrementalAlterConfigsRequest) *kmsg.IncrementalAlterConfigsResponse {
 	resp := kmsg.NewPtrIncrementalAlterConfigsResponse()
@@ -49,16 +51,23 @@ func alterConfig(config topic.Config, c kmsg.IncrementalAlterConfigsRequestResou
 		delete(config, c.Name)
 		return nil
 	case kmsg.IncrementalAlterConfigOpAppend, kmsg.IncrementalAlterConfigOpSubtract:
-		if c.Name != listSetting || c.Value == nil {
-			return refusal{kerr.InvalidConfig, "only a value of " + listSetting + " can be appended or subtracted"}
+		if !slices.Contains(listSettings, c.Name) {
+			return refusal{kerr.InvalidConfig, c.Name + " is not a list, so it can only be set or deleted"}
 		}
-		given := strings.Split(*c.Value, ",")
-		list := slices.DeleteFunc(strings.Split(config.Value(c.Name), ","), func(item string) bool { return slices.Contains(given, item) })
-		if c.Op == kmsg.IncrementalAlterConfigOpAppend {
-			list = append(list, given...)
+		list := listItems(config.Value(c.Name))
+		for _, item := range listItems(*c.Value) {
+			if c.Op == kmsg.IncrementalAlterConfigOpSubtract {
+				list = slices.DeleteFunc(list, func(held string) bool { return held == item })
+			} else if !slices.Contains(list, item) {
+				list = append(list, item)
+			}
 		}
 		config[c.Name] = strings.Join(list, ",")
 		return nil
 	}
 	return refusal{kerr.InvalidRequest, "unknown operation on " + c.Name}
+}
+
+func listItems(value string) []string {
+	return strings.FieldsFunc(value, func(r rune) bool { return r == ',' || r == ' ' })
 }

@@ -7,6 +7,7 @@ package kafka
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -19,6 +20,7 @@ import (
 var (
 	errAcks      = refusal{kerr.InvalidRequiredAcks, "acks must be 0, 1 or -1"}
 	errInternal  = refusal{kerr.InvalidTopicException, "only brokers write to this topic"}
+	errKeyless   = refusal{kerr.InvalidRecord, "a compacted topic cannot accept a record without a key"}
 	errInflation = refusal{kerr.NotLeaderForPartition, "the request decompresses to too much; send this batch again"}
 )
 
@@ -45,6 +47,9 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 		return err
 	}
 	c.charge(r, len(r.body)+grownBytes)
+	p.refuseKeyless()
+
+	p.applyTimestampRules(time.Now().UnixMilli())
 
 	// May a producer that the partition does not know start here?
 	c.gaps.markResumers(p)
@@ -112,9 +117,19 @@ func (p *produceCall) place(finder *topicFinder) {
 			}
 			b.Topic = t
 			if len(b.Records) > maxBytes {
-				b.Err = fmt.Errorf("%w: it has %d bytes, and the topic's %s is %d",
+				b.Err = fmt.Errorf("%w: it has %d bytes, and by the topic's %s may have %d",
 					record.ErrTooLarge, len(b.Records), topic.MaxMessageBytes, maxBytes)
 			}
+		}
+	}
+}
+
+// refuseKeyless refuses the parsed batches for compacted topics in which a record has no key.
+func (p *produceCall) refuseKeyless() {
+	for i := range p.Batches {
+		b := &p.Batches[i]
+		if b.Err == nil && b.Keyless && b.Topic.Config.Compacts() {
+			b.Err = errKeyless
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/hole"
 )
 
 // habitGroups is for how many page groups a habit lasts. None outlasts its file.
@@ -31,6 +32,7 @@ type file struct {
 	vectors      []column.Vector
 	spans        [][]span // for each column
 	runs         []Run
+	newHoles     hole.Tally // of the last run, and not yet in it
 	groupRows    int
 	groupBytes   int64
 	groupEntries int // of the typed columns
@@ -49,7 +51,11 @@ type file struct {
 	habits    []habit
 
 	// See readback.go.
-	cells    uint64 // what survey must find
+	cells uint64 // what survey must find
+	// placed is that of the rows which are known to render as they were produced: a merge's
+	// inputs if it inherits the sum, and otherwise the page groups that have been rendered.
+	placed   uint64
+	inherits bool
 	survey   survey
 	checksum uint32 // of the bytes that have been read back
 	err      error  // the first mismatch, or failure of the sink
@@ -109,8 +115,8 @@ func (f *file) reset() {
 	f.shared = f.shared[:0]
 	f.setOptions(Options{})
 	clear(f.stats)
-	f.cells, f.checksum = 0, 0
-	f.survey = survey{}
+	f.cells, f.placed, f.checksum = 0, 0, 0
+	f.survey = survey{placer: placer{rows: f.survey.placer.rows}}
 	f.err = nil
 }
 
@@ -120,6 +126,7 @@ func (f *file) resetGroup() {
 		f.spans[i] = f.spans[i][:0]
 	}
 	f.runs = nil
+	f.newHoles = hole.Tally{}
 	f.groupRows = 0
 	f.groupBytes = 0
 	f.groupEntries = 0
@@ -128,10 +135,31 @@ func (f *file) resetGroup() {
 
 // addRun accounts for rows that were just added to the vectors, and their holes.
 func (f *file) addRun(r Run) {
-	f.runs = appendRun(f.runs, r)
+	f.extendRuns(r)
 	rows := r.Rows()
 	f.groupRows += rows
 	f.groupBytes += r.Bytes + rowOverhead*int64(rows)
+}
+
+// addHole accounts for offsets that have no rows. r does not count them.
+func (f *file) addHole(r Run, cause hole.Cause) {
+	f.extendRuns(r)
+	f.newHoles[cause] += int64(r.End - r.First)
+}
+
+func (f *file) extendRuns(r Run) {
+	if len(f.runs) > 0 && f.runs[len(f.runs)-1].Partition != r.Partition {
+		f.countHoles()
+	}
+	f.runs = appendRun(f.runs, r)
+}
+
+func (f *file) countHoles() {
+	if f.newHoles != (hole.Tally{}) {
+		last := &f.runs[len(f.runs)-1]
+		last.Holes = last.Holes.Plus(f.newHoles.Counts())
+		f.newHoles = hole.Tally{}
+	}
 }
 
 // tooWide reports whether the file has more pages than maxChunks.
@@ -161,6 +189,7 @@ func (f *file) flush() {
 
 // endGroup leaves a page group without rows open, so that its holes join the next.
 func (f *file) endGroup() {
+	f.countHoles()
 	if f.groupRows == 0 {
 		return
 	}
@@ -213,6 +242,9 @@ func (f *file) finish() (Info, error) {
 	parquetFooter := appendParquetFooter(nil, f.tree, parquetName, f.rowGroups, info.Rows)
 	if !f.options.FirstForm {
 		footer.sums = &fileSums{cells: f.cells, parquet: crc32.Checksum(parquetFooter, castagnoli)}
+		footer.sums.sealed = true
+		footer.sums.placed = f.placed
+		footer.sums.body = f.checksum
 	}
 	info.Footer.Offset = f.end()
 	f.out = footer.append(f.out, f.tree.Node(column.ExtraID) != nil)

@@ -106,7 +106,7 @@ func (k *block) takeFingerprints(secret *lane.Secret) {
 // stampedByClock reports whether all of b's timestamps may be readings that a retry would take again.
 func (b *Batch) stampedByClock() bool {
 	if b.Restamping != RestampsTogether {
-		return b.Restamping == RestampsEach
+		return b.Restamping != KeepsTimestamps
 	}
 	events := b.Events()
 	for range b.Count {
