@@ -94,6 +94,7 @@ func (p *process) around(call string, do func()) error {
 	if err := p.at(call, false); err != nil {
 		return err
 	}
+	p.world.calls.Add(1)
 	do()
 	return p.at(call, true)
 }

@@ -44,6 +44,8 @@ type scenario struct {
 	WriterEvents int
 	// LoseCatalogAt, if set, is how far into the traffic the whole catalog is lost, to be restored.
 	LoseCatalogAt time.Duration
+	// Zones, if set, take the brokers in turn.
+	Zones []string
 
 	topics []larkfield.Topic
 	faults []fault

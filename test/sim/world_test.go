@@ -50,6 +50,7 @@ type world struct {
 	nodes   []*node        // the brokers first
 	lives   sync.WaitGroup
 	abort   context.CancelFunc // ends the run
+	calls   atomic.Int64       // commits, and requests to the store, of all nodes
 
 	catalogLost atomic.Bool
 	restoring   atomic.Bool // no node may start
@@ -96,7 +97,7 @@ func (w *world) compactors() []*node { return w.nodes[w.Brokers:] }
 
 func (w *world) runBroker(ctx context.Context, n *node, p *process) error {
 	return broker.New(broker.Config{
-		Self:       route.Broker{ID: n.id, Host: n.name, Port: 9092, HTTPPort: int32(must(strconv.Atoi(httpPort)))},
+		Self:       route.Broker{ID: n.id, Host: n.name, Zone: w.zoneOf(n), Port: 9092, HTTPPort: int32(must(strconv.Atoi(httpPort)))},
 		RawCatalog: catalogDoor{p.catalog, p}, Store: p.store,
 		Engines:  objstore.S3Config{Bucket: bucket, Endpoints: []string{"http://store"}},
 		DialPeer: p.dialPeer, DialHelper: w.helperDialer(p),
@@ -122,6 +123,13 @@ func (w *world) brokerDialer(p *process) func(context.Context, string) (net.Conn
 		}
 		return w.dial(ctx, "tcp", address)
 	}
+}
+
+func (w *world) zoneOf(n *node) string {
+	if len(w.Zones) == 0 {
+		return ""
+	}
+	return w.Zones[int(n.id)%len(w.Zones)]
 }
 
 func (w *world) runCompactor(ctx context.Context, n *node, p *process) error {
