@@ -37,12 +37,14 @@ figures are from when it was made, and it says where an option was only argued a
 | [contended-lanes](contended-lanes.md) | A broker that loses a lane's race does not back off, and batches are relayed so that there is seldom a race |
 | [broker-cpu](broker-cpu.md) | A commit's cache misses overlap and blocks are built in a reused buffer; sockets were still read at once |
 | [sockets-once-a-flush](sockets-once-a-flush.md) | A producer that trickles small requests is read once, just before each flush |
+| [links-between-brokers](links-between-brokers.md) | Writers reach sequencers at the Kafka port, and their patience follows the round trips |
 
 ## Routing
 
 | Entry | What was decided |
 |---|---|
 | [routing-in-runs](routing-in-runs.md) | Brokers get runs of neighbouring lanes, by load, from a stored plan |
+| [routing-by-band](routing-by-band.md) | A band has one writer in each zone where the load allows, and one of them is its sequencer |
 | [overload](overload.md) | An overloaded broker reads producers only as fast as it can store and serve, by a limit that finds itself |
 | [enough-writers](enough-writers.md) | Writers that producers wait for get help, a new topic starts wide, and routine moves are made in steps |
 | [few-writers](few-writers.md) | Writes go to as many brokers as the load needs, with a topic's lanes together, and the rest are spares |
@@ -65,6 +67,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [pacing-replay](pacing-replay.md) | Replay is paced by a rule and not by feedback: an allowance, or 2.25 times its lanes' rate |
 | [replay-on-spares](replay-on-spares.md) | A long replay is sent to a spare broker as its preferred read replica, and back when it has caught up |
 | [late-consumers](late-consumers.md) | A consumer that is slowed by its round trips must ask for more; the broker does not send more than it is asked for |
+| [following-bands](following-bands.md) | A broker watches and decodes a band once, and wakes a fetch only for its own partitions |
 | [group-commits](group-commits.md) | A group is a log of changes with snapshots, and rests between writes |
 | [group-commits-and-the-bucket](group-commits-and-the-bucket.md) | A rewind of many partitions shares one wait for the bucket |
 | [listing-groups](listing-groups.md) | One broker lists all groups |

@@ -1,0 +1,30 @@
+# Routing by band, and choosing its sequencer
+
+## The problem
+
+A segment makes one catalog entry for each band that it touches, and one GET for each reader of that band: two other zones and a compactor. Routing knew nothing of bands.
+A new topic got a writer for every four lanes in each zone, so a cold fleet would have made twice the entries and GETs that it needs. And each band needs one sequencer for all zones.
+
+## Lanes
+
+The figures are from `route/bands_test.go`: the planner on 200 brokers in three zones, with 63 bands and 1.5M events/s. They count the entries when every writer of one zone flushes once, so 63 is the floor.
+
+| Change | Without it | With it |
+|---|---|---|
+| A new topic's runs end at multiples of their length, which in three zones is a whole band. A small topic joins the writer of the lane before it, unless that would become the heaviest | 125 at a cold start, with runs of four | 68, on 174 writers |
+| When lanes move anyway, a split band goes to one writer if both stay within 14% of the mean | 67 on 24 writers | 63 |
+
+A hot band is still split, because balance comes first. Clients that name no zone still start on a writer for every four lanes: a whole band would be 24,000 events/s, which is nearly all that some writers have carried.
+Planning in bands only was not built. A small cluster has one or two bands, and needs several writers for them.
+
+## Sequencers
+
+| Option | |
+|---|---|
+| Rank all brokers by a hash of the band | No state, but the sequencer is seldom a writer, so every band depends on one more broker. Not built |
+| Store each band's sequencer in the plan | A dead one would need a rule of its own, beside the one for its lanes. Not built |
+| **Store whose writer it is: a zone's, or the whole cluster's** | Chosen. It then follows the lanes at a move, a death and a drain, and is spread as the writers are |
+
+Only the brokers' reports tell whether clients name zones. So every band starts with the whole cluster's writer, and if that gets none of its events, the planner moves 8% of the bands at a time to a writer that does.
+It does so only in calm, since such a sequencer costs no more than one round trip for one more zone. In the test no zone has over 40% of the bands, and no machine over five.
+A broker that is on trial after being slow keeps its lanes, and sequences none of them.
