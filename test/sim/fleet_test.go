@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -37,9 +38,11 @@ func runFleet(t *testing.T, faults func(context.Context, *world)) *load.Report {
 	defer w.end()
 	time.Sleep(time.Second)
 
-	wide := larkfield.Topics(1)[0]
-	wide.Partitions = 8 * lane.BandLanes * lane.Slots
-	wide.Share = 1
+	topics := slices.DeleteFunc(larkfield.Topics(1), func(t larkfield.Topic) bool { return t.Name != "driver_positions" && t.Name != "order_events" })
+	for i := range topics {
+		topics[i].Partitions = 4 * lane.BandLanes * lane.Slots
+		topics[i].Share = 0.5
+	}
 	transport := &http.Transport{DialContext: w.dial}
 	defer transport.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(t.Context(), maxRun)
@@ -47,7 +50,7 @@ func runFleet(t *testing.T, faults func(context.Context, *world)) *load.Report {
 	report, err := load.Run(ctx, load.Config{
 		Kafka: []string{anyBroker + ":" + kafkaPort}, Iceberg: "http://" + anyBroker + ":" + httpPort,
 		Dial: w.dial, HTTP: &http.Client{Transport: engine{transport, w}}, GetObject: w.store.getAsEngine,
-		Workload: load.Crowd, Topics: []larkfield.Topic{wide}, Rate: 150, Producers: 6, Partitions: wide.Partitions, Zones: zones,
+		Workload: load.Crowd, Topics: topics, Rate: 150, Producers: 6, Partitions: 1, Zones: zones,
 		Duration: fleetDuration, Grace: w.Grace, PollEvery: 2 * time.Second, Seed: 1, LeanOnly: true, Untimed: true, OnViolation: w.record,
 		During: func(ctx context.Context) { w.requireNoStorm(ctx, t, faults) },
 	})
