@@ -74,8 +74,6 @@ type Config struct {
 	Rate       float64
 	Producers  int
 	Partitions int
-	// SurgeRate is the events a second during a Surge, if that is not twice Rate.
-	SurgeRate float64
 	// HotRate is how many events a second are moved to the first topic's busiest key.
 	HotRate  float64
 	Duration time.Duration
@@ -177,7 +175,7 @@ func (c Config) processes() int { return max(len(c.Peers), 1) }
 
 // shape is what a run's processes must agree on. The seed is process 0's.
 func (c Config) shape() string {
-	return fmt.Sprintln(c.processes(), c.Workload, c.Rate, c.SurgeRate, c.HotRate, c.Producers, c.Partitions, c.SmallTopics, c.Duration, c.Retention, c.Untimed, c.Iceberg != "", c.Registry != "")
+	return fmt.Sprintln(c.processes(), c.Workload, c.Rate, c.HotRate, c.Producers, c.Partitions, c.SmallTopics, c.Duration, c.Retention, c.Untimed, c.Iceberg != "", c.Registry != "")
 }
 
 func (c Config) topics() []larkfield.Topic {

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -48,7 +47,6 @@ type slot struct {
 	// Times count in nanoseconds from the start of the run.
 	next, gap          float64
 	surgeFrom, surgeTo float64
-	surgeFactor        float64
 	end                float64
 }
 
@@ -63,7 +61,6 @@ func slots(c Config, families []*family) (all []*slot) {
 			s := &slot{
 				family: f, random: rand.New(rand.NewPCG(c.Seed, uint64(len(all)))),
 				gap: float64(time.Second) / rate, surgeFrom: float64(from), surgeTo: float64(to), end: float64(c.Duration),
-				surgeFactor: cmp.Or(c.SurgeRate/c.Rate, 2),
 			}
 			s.next = s.random.Float64() * s.gap
 			// Going by a little more than the share keeps rounding on the right side of it.
@@ -84,7 +81,7 @@ func (s *slot) take(limit time.Duration) (due time.Duration, topic int, ok bool)
 	}
 	due = time.Duration(s.next)
 	if s.next >= s.surgeFrom && s.next < s.surgeTo {
-		s.next += s.gap / s.surgeFactor
+		s.next += s.gap / 2
 	} else {
 		s.next += s.gap
 	}
