@@ -51,8 +51,8 @@ func (n *news) pending() bool {
 	return len(n.suspicions) > 0
 }
 
-// round takes the nodes in shuffled order.
-func (n *news) round(nodes []Node, busy map[string]bool) round {
+// suspects returns a round without its panel. It takes the nodes in shuffled order.
+func (n *news) suspects(nodes []Node) round {
 	var open, judged, retested []Node
 	for _, node := range nodes {
 		written, suspected := n.suspected[node.Name]
@@ -68,10 +68,14 @@ func (n *news) round(nodes []Node, busy map[string]bool) round {
 		}
 	}
 	places := min(max(len(nodes)/nodesPerSuspect, minSuspects), maxSuspects)
-	r := round{
+	return round{
 		suspects: slices.Concat(first(slices.Concat(open, judged), places), first(retested, MaxRetests)),
 		crowded:  len(open) >= places,
 	}
+}
+
+func (n *news) round(nodes []Node, busy map[string]bool) round {
+	r := n.suspects(nodes)
 	if len(r.suspects) == 0 {
 		return r
 	}
@@ -114,7 +118,7 @@ func (s *Standings) working(nodes []Node) []Node {
 
 // machinesFirst moves the first node of each machine to the front.
 func machinesFirst(nodes []Node) []Node {
-	var firsts, others []Node
+	firsts, others := make([]Node, 0, len(nodes)), make([]Node, 0, len(nodes))
 	seen := map[string]bool{}
 	for _, node := range nodes {
 		if node.Machine != "" && seen[node.Machine] {

@@ -60,11 +60,17 @@ func (m *Monitor) needsRecheck(g Gauge, recent time.Duration) bool {
 // Nor does it renew a suspicion while others may be waiting, so they all take turns.
 func (m *Monitor) suspect(ctx context.Context, signal string) {
 	self, latest := m.cfg.Self.Name, m.news.Load()
-	if latest.hasFreshSuspicion(self) || m.merelyFull() || m.round(latest).crowded || len(m.cfg.Nodes()) < 2 {
+	if latest.hasFreshSuspicion(self) || m.merelyFull() || m.isCrowded(latest) {
 		return
 	}
 	m.metrics.suspected(signal)
 	m.commit(ctx, suspicionRequest, nil, catalog.Put(m.keys.suspicions()+self, nil))
+}
+
+// isCrowded reports whether a round has no place for this node, or there is nobody to compare it with.
+func (m *Monitor) isCrowded(latest *news) bool {
+	nodes := m.shuffledNodes()
+	return len(nodes) < 2 || latest.suspects(nodes).crowded
 }
 
 // merelyFull reports whether this node's own work explains its delays. That work would

@@ -57,19 +57,19 @@ func moved(a, b []int32) (n int) {
 func TestLanesAreEvenInRunsAndMoveOnlyWhenTheyMust(t *testing.T) {
 	topics := bigTopics(t).Topics.Current()
 	for _, n := range []int{2, 8, 25, 200} {
-		s := new(plan).spread(pool{candidates: brokers(n)}, topics)
+		s := new(plan).spread(pool{candidates: brokers(n)}, topics, topics.LanesInUse())
 		s.balance()
 		before := &plan{Owners: map[string][]int32{anyZone: s.ids()}}
 		if runs := len(slices.Compact(s.ids())); runs > min(5*n+50, 400) || slices.Max(s.loads) > 1000*idleWeight/n*13/10 {
 			t.Errorf("%d brokers: %d runs, and loads %v", n, runs, s.loads)
 		}
 
-		gone := before.spread(pool{candidates: brokers(n)[1:]}, topics)
+		gone := before.spread(pool{candidates: brokers(n)[1:]}, topics, topics.LanesInUse())
 		if got, had := moved(s.ids(), gone.ids()), s.loads[0]/idleWeight; got != had {
 			t.Errorf("%d brokers: %d lanes moved when a broker with %d left", n, got, had)
 		}
 
-		more := before.spread(pool{candidates: brokers(n + (n+4)/5)}, topics)
+		more := before.spread(pool{candidates: brokers(n + (n+4)/5)}, topics, topics.LanesInUse())
 		more.balance()
 		if got := moved(s.ids(), more.ids()); got > 400 || slices.Min(more.loads) < slices.Max(more.loads)/2 {
 			t.Errorf("%d brokers: %d lanes moved to make loads %v", n, got, more.loads)
@@ -119,7 +119,7 @@ func TestABrokerWithAHotLaneShedsItsOthers(t *testing.T) {
 
 func TestDeadLanesTakeNoRoomAndMoveNoOthers(t *testing.T) {
 	cfg := bigTopics(t)
-	s := new(plan).spread(pool{candidates: brokers(7)}, cfg.Topics.Current())
+	s := new(plan).spread(pool{candidates: brokers(7)}, cfg.Topics.Current(), cfg.Topics.Current().LanesInUse())
 	before := &view{plan: plan{Owners: map[string][]int32{anyZone: s.ids()}}}
 	whole := newTable(before, brokers(7), cfg.Topics.Current())
 	for _, name := range []string{"0", "2"} {

@@ -102,7 +102,7 @@ type Router struct {
 	wakefulness atomic.Pointer[wakefulness]   // nil unless Run runs
 
 	observing sync.Mutex // held for observe, and for what it is made from
-	items     []catalog.Item
+	items     []routingItem
 	shareOf   func(broker int32) int  // nil if all have a full share
 	drained   func(broker int32) bool // see SetShares
 
@@ -139,6 +139,7 @@ func (v *view) add(a announcement) {
 // News is what the catalog said last, beside the view. None of it changes a Table.
 type news struct {
 	announced map[Broker]catalog.Revision
+	running   []Broker // the same, by id
 	leaving   []Broker
 	doubt     catalog.Revision // zero if there is none
 	lapsed    time.Time        // when this broker's announcement was last found gone, or back
@@ -238,34 +239,31 @@ func (r *Router) Sync(ctx context.Context) error {
 // Await is Sync for a broker that is starting. It fails only if ctx ends.
 func (r *Router) Await(ctx context.Context) error { return r.mirror.Await(ctx) }
 
-func (r *Router) observe(items []catalog.Item) {
+func (r *Router) observe(items []routingItem) {
 	old, next := r.view.Load(), &view{since: time.Now()}
 	latest := &news{announced: make(map[Broker]catalog.Revision, len(items)), old: make(chan struct{})}
 	defer func() { close(r.news.Swap(latest).old) }()
 	for _, item := range items {
-		var a announcement
-		var err error
-		if item.Key == storeCheckKey {
-			latest.doubt = item.Revision
-		} else if strings.HasPrefix(item.Key, leavingPrefix) {
-			if err = brokerFormat.Unmarshal(item.Value, &a); err == nil {
-				latest.leaving = append(latest.leaving, a.Broker)
-			}
-		} else if item.Key == planKey {
-			next.planRevision, err = item.Revision, planFormat.Unmarshal(item.Value, &next.plan)
-		} else if err = brokerFormat.Unmarshal(item.Value, &a); err == nil {
-			next.add(a)
-			latest.announced[a.Broker] = item.Revision
-		}
-		if err != nil {
-			r.cfg.Logger.Warn("ignoring a part of the routing", "key", item.Key, "error", err)
+		switch {
+		case item.key == storeCheckKey:
+			latest.doubt = item.revision
+		case item.key == planKey:
+			next.planRevision = item.revision
+			next.plan = *item.plan
+		case item.announcement == nil:
+		case strings.HasPrefix(item.key, leavingPrefix):
+			latest.leaving = append(latest.leaving, item.announcement.Broker)
+		default:
+			next.add(*item.announcement)
+			latest.announced[item.announcement.Broker] = item.revision
 		}
 	}
+	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
+	latest.running = slices.Clone(next.members)
 	latest.noteLapse(r.news.Load(), r.cfg.Self, r.stopping())
 	next.applyShares(r.shareOf)
 	latest.seniority = r.news.Load().seniority.next(r.cfg.Self, next.members, latest.announced, time.Now())
 	next.noteDrains(old, latest, r.drained)
-	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
 	if next.planned = old.planned; next.planRevision != old.planRevision {
 		next.planned = time.Now()
 	}

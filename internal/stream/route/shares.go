@@ -1,8 +1,6 @@
 package route
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/state/health"
@@ -25,8 +23,8 @@ func (r *Router) SetShares(shareOf func(broker int32) int, drained func(broker i
 func (r *Router) follow(items []catalog.Item) {
 	r.observing.Lock()
 	defer r.observing.Unlock()
-	r.items = items
-	r.observe(items)
+	r.items = r.decode(items)
+	r.observe(r.items)
 }
 
 // applyShares takes the avoided brokers out of v, unless that is all of them.
@@ -65,7 +63,7 @@ func (r *Router) Avoided() bool { return r.view.Load().avoids(r.cfg.Self.ID) }
 // Find returns the broker with an id, if it runs. It may be avoided, or on its way out.
 func (r *Router) Find(id int32) (_ Broker, running bool) {
 	latest := r.news.Load()
-	for _, b := range append(slices.Collect(maps.Keys(latest.announced)), latest.leaving...) {
+	for _, b := range slices.Concat(latest.running, latest.leaving) {
 		if b.ID == id {
 			return b, true
 		}
@@ -73,7 +71,7 @@ func (r *Router) Find(id int32) (_ Broker, running bool) {
 	return Broker{}, false
 }
 
-// Running returns the brokers that the catalog lists, avoided ones too, by id.
+// Running returns the brokers that the catalog lists, avoided ones too, by id. The caller must not change the slice.
 func (r *Router) Running() []Broker {
-	return slices.SortedFunc(maps.Keys(r.news.Load().announced), func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
+	return r.news.Load().running
 }

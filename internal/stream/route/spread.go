@@ -49,8 +49,8 @@ type spread struct {
 // spread follows p, and finds a broker for each lane whose own is away or that
 // is newer than p. Every broker gets the same answer, so a new topic or a dead
 // broker waits for nobody.
-func (p *plan) spread(from pool, topics *topic.Set) *spread {
-	s := &spread{pool: from, topics: topics, lanes: topics.LanesInUse()}
+func (p *plan) spread(from pool, topics *topic.Set, lanes []lane.ID) *spread {
+	s := &spread{pool: from, topics: topics, lanes: lanes}
 	s.owners = slices.Repeat([]int{nobody}, len(s.lanes))
 	s.follow(p.ownersFor(s.zone, s.lanes))
 	s.weigh(p.trafficFor(s.lanes), idleWeight)

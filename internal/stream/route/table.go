@@ -30,8 +30,9 @@ func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
 	whole := &Table{Brokers: brokers, from: from, zones: map[string]func() *Table{}}
 	whole.writing = sync.OnceValue(whole.findWriting)
 	whole.sequencers = sync.OnceValue(whole.findSequencers)
+	lanes := topics.LanesInUse()
 	complete := func(t *Table, zone string) *Table {
-		t.spread = from.plan.spread(from.pool(zone, brokers), topics)
+		t.spread = from.plan.spread(from.pool(zone, brokers), topics, lanes)
 		t.spares = sync.OnceValue(func() []Broker {
 			return slices.DeleteFunc(slices.Clone(t.candidates), func(b Broker) bool { return t.Writes(b.ID) })
 		})

@@ -55,11 +55,18 @@ func (s *spread) crowding(candidate int) (c crowding) {
 func (s *spread) bestSpare() int {
 	best := nobody
 	var least crowding
-	for i := range s.candidates {
+	// A new topic may recruit hundreds, so the writers are counted once and not for each spare.
+	zones, machines := map[string]int{}, map[string]int{}
+	for _, w := range s.writers {
+		zones[s.candidates[w].Zone]++
+		machines[s.candidates[w].machine()]++
+	}
+	for i, b := range s.candidates {
 		if _, writes := slices.BinarySearch(s.writers, i); writes {
 			continue
 		}
-		if c := s.crowding(i); best == nobody || c.compare(least) < 0 {
+		c := crowding{unfit: s.unfit(i), zone: zones[b.Zone], machine: machines[b.machine()]}
+		if best == nobody || c.compare(least) < 0 {
 			best, least = i, c
 		}
 	}
