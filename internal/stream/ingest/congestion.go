@@ -9,9 +9,9 @@ import (
 // saves none of that. So when transactions queue, every broker flushes less often, until they no longer do.
 // journal/fleet-on-one-machine.md has the numbers.
 const (
-	// keyWeight sets how soon flushes give way. If each broker's flush together writes 3,000 keys, a
-	// queue of 10 ms spaces them 250 ms apart, and one of 100 ms 800. With 100 keys it is 45 and 140 ms.
-	keyWeight = 2 * time.Millisecond
+	// keyWeight sets how soon flushes give way. If each broker's flush together writes 200 keys, a
+	// queue of 10 ms spaces them 140 ms apart, and one of 100 ms 450. With 20 keys it is 45 and 140 ms.
+	keyWeight = 10 * time.Millisecond
 	// maxCongestedGap leaves most of a batch's Timeout for its upload and its commit.
 	maxCongestedGap = 1500 * time.Millisecond
 

@@ -8,7 +8,7 @@ import (
 func TestFlushesAreSpacedOnlyWhileTransactionsQueue(t *testing.T) {
 	const ms = time.Millisecond
 	var c congestion
-	c.flushed(15, 200)
+	c.flushed(3, 200)
 	now := time.Now()
 	commitFor := func(span, took time.Duration) {
 		for end := now.Add(span); now.Before(end); {
@@ -32,9 +32,9 @@ func TestFlushesAreSpacedOnlyWhileTransactionsQueue(t *testing.T) {
 	expect("with 10 ms in queues", 225*ms, 250*ms)
 	commitFor(10*time.Second, 180*ms)
 	expect("with 100 ms in queues", 750*ms, 800*ms)
-	c.flushed(25, 2)
+	c.flushed(5, 2)
 	expect("with as much in a small cluster, whose flushes are not the cause", 90*ms, 100*ms)
-	c.flushed(15, 200)
+	c.flushed(3, 200)
 	commitFor(10*time.Second, 2*time.Second)
 	expect("in an overload", maxCongestedGap, maxCongestedGap)
 	commitFor(20*time.Second, 80*ms)
