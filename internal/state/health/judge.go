@@ -77,6 +77,7 @@ const (
 	// themselves, within restlessTime. Delays then come and go with the load, and among hundreds
 	// of nodes some are always slow for a second. Each verdict would add to that load, so a node must
 	// be slow for restlessConfirms times Confirm, unless it is at plainSeverity times its limit.
+	// If the rest of its machine is well, it must be so for that long for each restlessPlaces.
 	restlessPlaces   = 4
 	restlessTime     = 30 * time.Second
 	restlessConfirms = 6
@@ -224,7 +225,7 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	justBegun := now.Sub(next.watching) < afterOutage
 	inOutage := slices.ContainsFunc(slices.Collect(maps.Values(next.outages)), now.Equal)
 	mayRetest := p.nextRetests(s, now, nodes)
-	restless := s.restless(nodes, now)
+	unsteady := s.unsteadyPlaces(nodes, now)
 	var accused []string
 	for _, node := range nodes {
 		finding, isSlow := slow[node.Name]
@@ -244,8 +245,11 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 			t.noteExcuse(now, s.timers[node.Name], isSlow && (hadOutage || mayHaveHadOne))
 		}
 		confirm := p.Confirm
-		if restless && finding.Severity < plainSeverity {
+		if unsteady >= restlessPlaces && finding.Severity < plainSeverity {
 			confirm *= restlessConfirms
+			if isSlow && !machineIsSlow(node, nodes, slow) {
+				confirm = confirm * time.Duration(unsteady) / restlessPlaces
+			}
 		}
 		lasting := isSlow && now.Sub(t.slowSince) >= confirm && !t.catchingUp(now)
 		confirmed := lasting && !t.excused
@@ -280,8 +284,24 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	return next
 }
 
-// restless counts machines, so that a sick one's nodes do not excuse each other. If there is only one, it counts nodes.
-func (s State) restless(nodes []Node, now time.Time) bool {
+// machineIsSlow reports whether most nodes of a slow node's machine are slow.
+func machineIsSlow(of Node, nodes []Node, slow map[string]Finding) bool {
+	majority := 0
+	for _, node := range nodes {
+		_, isSlow := slow[node.Name]
+		switch {
+		case node.Machine != of.Machine:
+		case isSlow:
+			majority++
+		default:
+			majority--
+		}
+	}
+	return of.Machine == "" || majority > 0
+}
+
+// unsteadyPlaces counts machines, so that a sick one's nodes do not excuse each other. If there is only one, it counts nodes.
+func (s State) unsteadyPlaces(nodes []Node, now time.Time) int {
 	oneMachine := !slices.ContainsFunc(nodes, func(node Node) bool { return node.Machine != nodes[0].Machine })
 	places := map[string]bool{}
 	for _, node := range nodes {
@@ -294,7 +314,7 @@ func (s State) restless(nodes []Node, now time.Time) bool {
 			places[node.Machine] = true
 		}
 	}
-	return len(places) >= restlessPlaces
+	return len(places)
 }
 
 // nextRetests returns the nodes whose hold is over and for which there is a place, those that have waited longest first.
