@@ -18,12 +18,14 @@ func (e *Etcd) Announce(ctx context.Context, key string, value []byte, ttl time.
 	a := announcement{etcd: e, key: key, value: value, ttl: ttl}
 	retry := backoff.Backoff{Min: 50 * time.Millisecond, Max: max(ttl/3, 50*time.Millisecond)}
 	for ctx.Err() == nil {
+		began := time.Now()
 		if a.renew(ctx) != nil {
 			_ = retry.Wait(ctx)
 			continue
 		}
 		retry.Reset()
-		_ = backoff.Sleep(ctx, ttl/3)
+		// A starved node takes long to see the reply, and the lease is running meanwhile.
+		_ = backoff.Sleep(ctx, ttl/3-time.Since(began))
 	}
 
 	if a.hangUp(); a.lease != 0 {
