@@ -9,6 +9,8 @@ const (
 	// Spares are recruited when the writers have this many times their capacity. They are released
 	// when fewer would have no more than their capacity, so a steady load changes nothing.
 	recruitAbove = 1.25
+	// With fewer spares than one for so many writers, an overloaded pool would lose more by the moves than it gains.
+	writersPerUsefulSpare = 8
 	// releaseBelow keeps a slow decline from moving lanes for the sake of one writer in fifty.
 	releaseBelow = 0.87
 	// With --writers auto, no lane moves for balance until a writer has this share of its capacity.
@@ -53,12 +55,14 @@ func (s *spread) replan(o outlook) (_ *spread, urgent bool) {
 	}
 	next := s.clone()
 	needed, enough := s.writersNeeded(o), s.writersToKeep(o)
-	urgent = needed > len(s.writers)
+	urgent = needed > len(s.writers) && len(s.candidates)-len(s.writers) >= len(s.writers)/writersPerUsefulSpare
 	switch {
 	case urgent:
 		next.enlist(needed)
 	case !o.settled || !o.rested:
 		return s, false
+	case needed > len(s.writers):
+		next.enlist(needed)
 	case s.capacity == 0:
 	case len(s.writers) < s.writersFor(min(o.demand, busyEvents, s.capacity)):
 		next.enlist(s.writersFor(o.demand))
