@@ -144,7 +144,7 @@ func loseCheckpoint(t *testing.T, c *harness.Cluster, producer *kgo.Client) (sen
 		time.Sleep(100 * time.Millisecond)
 		checkpoint, entries, err := log.Read(t.Context(), 0)
 		harness.Must(t, err)
-		if entries[0].Position == 1 || checkpoint.Position != entries[len(entries)-1].Position {
+		if entries[0].Runs[0].First == 0 || checkpoint.Position != entries[len(entries)-1].Position {
 			return errors.New("the lane is not trimmed")
 		}
 		return c.Store().Delete(t.Context(), checkpoint.Hot.Object)

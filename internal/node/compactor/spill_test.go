@@ -47,7 +47,9 @@ func TestALostSpillIsWrittenAgainWithoutAnOperator(t *testing.T) {
 			s.send(orders)
 			s.send(orders, idle)
 			s.must(recorder.Record(ctx))
-			spills = s.checkpointOf(orders).Spills
+			checkpoint := s.checkpointOf(orders)
+			s.must(s.store.Delete(ctx, checkpoint.Trimmed))
+			spills = checkpoint.Spills
 		}
 		s.must(s.store.Delete(ctx, spills[0].Object, spills[2].Object))
 

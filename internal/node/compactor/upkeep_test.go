@@ -141,7 +141,10 @@ func TestCompactorThatStaysBehindStillMerges(t *testing.T) {
 		metrics := prometheus.NewRegistry()
 		n := s.start("x", func(c *Config) { c.Registerer = metrics })
 		n.store.SetFaults(objstore.Faults{MinDelay: 1500 * time.Millisecond, MaxDelay: 1600 * time.Millisecond})
-		s.flow(15*time.Second, orders)
+		// With such a store, the checks at its start take a while.
+		for len(s.audit[orders.ID].files) == 0 {
+			s.flow(time.Second, orders)
+		}
 		for range 120 {
 			s.flow(time.Second, orders)
 			if s.metric(metrics, "tarn_compactor_bands_behind") == 0 {

@@ -120,7 +120,10 @@ func verifyBucket(ctx context.Context, c *cluster.Cluster, store objstore.Store)
 	}
 	searches, ctx := errgroup.WithContext(ctx)
 	for _, e := range newest {
-		searches.Go(func() error { return verifySegment(ctx, store, e) })
+		// A bucket that has the last commit's segments is no old copy, so an earlier one that it lacks is lost.
+		if e.Revision == newest[0].Revision {
+			searches.Go(func() error { return verifySegment(ctx, store, e) })
+		}
 	}
 	return searches.Wait()
 }

@@ -69,7 +69,7 @@ func (t *tableLook) pastEntries(ctx context.Context, id lane.ID, lost []lane.Spi
 	if err != nil {
 		return nil, err
 	}
-	copies, err := t.readCopies(ctx, lost)
+	copies, err := t.readCopies(ctx, id, lost)
 	if err != nil {
 		return nil, err
 	}
@@ -82,20 +82,34 @@ func (t *tableLook) pastEntries(ctx context.Context, id lane.ID, lost []lane.Spi
 	return entries, nil
 }
 
-// readCopies returns the entries of those spills that have a sound copy.
-func (r *run) readCopies(ctx context.Context, spills []lane.Spill) (map[lane.Spill][]*lane.Entry, error) {
+// readCopies returns the entries of those spills that have a sound copy. One that is too new for
+// that may be too new for the transcript as well, but its checkpoint's trimmed entries are still there.
+func (r *run) readCopies(ctx context.Context, id lane.ID, spills []lane.Spill) (map[lane.Spill][]*lane.Entry, error) {
 	var copies []lane.Spill
 	for _, spill := range spills {
 		copies = append(copies, backup.CopyOf(spill))
 	}
 	sound, err := r.readSpills(ctx, copies)
+	if err != nil {
+		return nil, err
+	}
 	found := map[lane.Spill][]*lane.Entry{}
 	for i, spill := range spills {
-		if entries, ok := sound[copies[i].Extent]; ok {
+		entries, copied := sound[copies[i].Extent]
+		if !copied {
+			_, err = confirm(ctx, func(ctx context.Context) (err error) {
+				entries, err = r.log.ReadTrimmedWith(ctx, id, spill)
+				return err
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(entries) > 0 {
 			found[spill] = entries
 		}
 	}
-	return found, err
+	return found, nil
 }
 
 // pastBlocks returns the blocks of a band's entries that have left the catalog, as

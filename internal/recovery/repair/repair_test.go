@@ -255,7 +255,14 @@ func (s *scene) spill(before ...func()) string {
 	for _, do := range before {
 		do()
 	}
-	return s.Checkpoint(0).Spills[0].Object
+	return s.oldSpills()[0].Object
+}
+
+// oldSpills checkpoints the lane, and removes the trimmed entries, as the sweep does after a while.
+func (s *scene) oldSpills() []lane.Spill {
+	c := s.Checkpoint(0)
+	s.remove(c.Trimmed)
+	return c.Spills
 }
 
 // trim takes the lane's folded entries out of the catalog, but for the newest.

@@ -68,7 +68,7 @@ func (l *laneLook) lookAtSpills(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	copies, err := l.readCopies(ctx, lost)
+	copies, err := l.readCopies(ctx, l.id, lost)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown(t *testing.T) {
 			} else {
 				s.backUp()
 			}
-			spills := s.Checkpoint(0).Spills
+			spills := s.oldSpills()
 			s.flip(spills[len(spills)-1].Object, -9)
 
 			before := s.state()
@@ -104,4 +104,20 @@ func TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent(t *testing
 			})
 		})
 	}
+}
+
+func TestASpillThatIsNewerThanTheTranscriptIsWrittenAgainFromTheTrimmedEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.grow(1)
+		s.produce(3)
+		s.Checkpoint(0)
+		s.produce(1)
+		s.flip(s.Checkpoint(0).Spills[0].Object, -9)
+		if report := must(repair.Spills(s.ctx, s.config(), []lane.ID{0})); report.Violations > 0 || len(report.Mended) != 1 {
+			t.Fatal(report.Summary())
+		}
+		s.Must(s.sweep())
+		s.expectWhole(nil)
+	})
 }

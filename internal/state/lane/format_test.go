@@ -44,6 +44,7 @@ func TestStoredFormatsHaveNotChanged(t *testing.T) {
 	r.send(s, Batch{Producer: 8, Count: 3})
 	c := r.checkpoint(s)
 	golden.Equal(t, "band-object.golden", must(r.Store.Get(ctx, c.Hot.Object, objstore.Whole)))
+	golden.Equal(t, "band-trimmed.golden", sampleTrail())
 	golden.Equal(t, "band-cold.golden", must(r.Store.Get(ctx, c.Cold[0].Object, objstore.Whole)))
 
 	r.send(s, Batch{Producer: 8, Sequence: 3, Count: 1})
@@ -82,6 +83,12 @@ func TestCheckpointsOfEarlierLevelsStayReadable(t *testing.T) {
 	must(0, log.readCold(ctx, c.Cold[0], idle))
 	_, cold := encodeColdRun("", idle)
 	golden.Equal(t, "cold.golden", cold)
+}
+
+func sampleTrail() []byte {
+	band := must(newRig().ReadBand(ctx, rigBand))
+	band.Checkpoints[rigLane].setTrail(Extent{"checkpoints/earlier", objstore.Range{Offset: 10, Length: 20}})
+	return encodeTrimmedBand(band, sampleBandEntries())
 }
 
 func fingerprintedEntry() *Entry {
@@ -152,12 +159,11 @@ func FuzzCheckpointObjects(f *testing.F) {
 	var u upload
 	u.spill([]*Entry{sampleEntry()})
 	u.carry(&Checkpoint{}, []*Entry{fingerprintedEntry()})
-	u.addTrimmedBand(must(newRig().ReadBand(ctx, rigBand)), sampleBandEntries())
 	f.Add(must(producersFormat.Open(cold[:run.Index.Offset])))
 	f.Add(must(coldIndexFormat.Open(cold[run.Index.Offset:])))
 	f.Add(must(spillFormat.Open(u.parts[0])))
 	f.Add(must(carriedFormat.Open(u.parts[1])))
-	f.Add(must(trimmedBandFormat.Open(u.parts[2])))
+	f.Add(must(trimmedBandFormat.Open(sampleTrail())))
 	f.Add(must(checkpointFormat.Open(new(Checkpoint).encode())))
 	f.Add(must(trimmedFormat.Open(encodeTrimmed("earlier", []*Entry{fingerprintedEntry()}))))
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -1,7 +1,7 @@
 package lane
 
-// A band is checkpointed as a whole, with one object and one transaction. Each lane still has
-// a key and parts of that object to itself, so damage to one lane's leaves the others' alone.
+// A band is checkpointed as a whole: one object, another for the entries that leave, and one transaction.
+// Each lane still has a key and parts of the first to itself, so damage to one lane's leaves the others' alone.
 
 import (
 	"context"
@@ -84,7 +84,7 @@ func (l Log) StageBand(ctx context.Context, b *BandLog, lanes *[BandLanes]Staged
 	}
 	trimmed := b.trimmable(lanes)
 	u := &upload{object: Folder + newName()}
-	trail := u.addTrimmedBand(b, trimmed)
+	trail := Extent{Object: u.object + trailSuffix}
 
 	txn := catalog.Txn{Then: []catalog.Op{b.Band.trim(b.Entries[len(trimmed)].Position)}}
 	puts, ctx := errgroup.WithContext(ctx)
@@ -115,6 +115,9 @@ func (l Log) StageBand(ctx context.Context, b *BandLog, lanes *[BandLanes]Staged
 		}
 	}
 	puts.Go(func() error { return u.put(ctx, l.Store) })
+	if len(trimmed) > 0 {
+		puts.Go(func() error { return l.Store.Put(ctx, trail.Object, encodeTrimmedBand(b, trimmed)) })
+	}
 	err := puts.Wait()
 
 	for i, id := range b.Band.Lanes() {

@@ -4,7 +4,7 @@ package lane
 // are. Entries do, so an older batch is found by counting its producer's batches backwards.
 //
 // Entries leave the catalog within a minute, which is sooner than a client may retry. So
-// each checkpoint stores those that it trims in its object, with the place of those before.
+// each checkpoint stores those that it trims in an object, which names the one before.
 // Nothing keeps these objects from the sweep. A restore turns to them only for entries that it lacks.
 
 import (
@@ -28,6 +28,9 @@ var (
 	// trimmedFormat holds a lane's entries from before level 4.
 	trimmedFormat = envelope.Format{Tag: "TE", Version: 1}
 )
+
+// trailSuffix turns the name of a checkpoint's object into that of the entries which it trimmed.
+const trailSuffix = ".trimmed"
 
 // A Trace asks which stored batch has a producer's sequence number.
 type Trace struct {
@@ -80,6 +83,18 @@ func (l Log) ReadTrail(ctx context.Context, id ID, at Extent) (previous Extent, 
 		return Extent{}, nil, fmt.Errorf("%s: %w", at.Object, err)
 	}
 	return previous, entries, nil
+}
+
+// ReadTrimmedWith returns all of a spill's entries without reading it, and perhaps more, for reading only.
+// They come from those that its checkpoint trimmed, which are swept after a while.
+func (l Log) ReadTrimmedWith(ctx context.Context, id ID, spill Spill) (spilled []*Entry, _ error) {
+	_, entries, err := l.ReadTrail(ctx, id, Extent{Object: spill.Object + trailSuffix})
+	for _, e := range entries {
+		if e.Filled() != 0 {
+			spilled = append(spilled, e.ForReading())
+		}
+	}
+	return spilled, err
 }
 
 // A tracer goes through a lane's entries from the newest back, and leaves none out.
@@ -163,11 +178,7 @@ func (o *openTrace) pass(b *Batch, offset record.Offset) (over bool) {
 	return b.Sequence == 0 // the batches before it are of another epoch
 }
 
-// addTrimmedBand stores the entries that leave the catalog, if there are any.
-func (u *upload) addTrimmedBand(b *BandLog, entries []*BandEntry) Extent {
-	if len(entries) == 0 {
-		return Extent{}
-	}
+func encodeTrimmedBand(b *BandLog, entries []*BandEntry) []byte {
 	data := trimmedBandFormat.Begin(nil)
 	for _, c := range b.Checkpoints {
 		data = envelope.AppendBytes(data, c.Trimmed)
@@ -177,7 +188,7 @@ func (u *upload) addTrimmedBand(b *BandLog, entries []*BandEntry) Extent {
 	for _, e := range entries {
 		data = envelope.AppendBytes(data, e.Encode())
 	}
-	return u.add(trimmedBandFormat.End(data, 0))
+	return trimmedBandFormat.End(data, 0)
 }
 
 func (id ID) decodeTrail(data []byte) (previous Extent, entries []*Entry, err error) {
