@@ -204,14 +204,13 @@ func race[T any](ctx context.Context, h *hedger, op Op, size int64, send func(co
 	switch priority := priorityOf(ctx); {
 	case priority != background:
 		room := h.strain.begin(asked)
-		if op == OpPut {
-			linkHasRoom := h.uplink.begin(c)
-			defer func() { h.uplink.end(c, err == nil) }()
-			room = room && linkHasRoom
-		}
 		wantsTwin := priority == urgent && size <= maxTwinBytes
 		c.twinned = wantsTwin && room
-		if wantsTwin && !room {
+		if op == OpPut {
+			c.twinned = h.uplink.begin(c, c.twinned)
+			defer func() { h.uplink.end(c, err == nil) }()
+		}
+		if wantsTwin && !c.twinned {
 			h.metrics.twinsRefused.Inc()
 		}
 		defer func() { h.strain.end(time.Now(), c.troubled()) }()

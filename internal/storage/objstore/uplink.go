@@ -12,9 +12,9 @@ import (
 // See journal/copies-of-a-segment.md.
 const (
 	minUplinkRest = time.Second
-	// The rest is four times as long, up to strainRest, if the link fills again within relapseTime.
-	relapseTime = 3 * time.Second
-	standstill  = 500 * time.Millisecond
+	// The rest is four times as long, up to strainRest, if the link fills again within trialTwins.
+	trialTwins = 30
+	standstill = 500 * time.Millisecond
 )
 
 // uplink judges from foreground PUTs whether the way to the store is full.
@@ -26,15 +26,20 @@ type uplink struct {
 	moved       time.Time // when one last succeeded
 	lateInOrder bool      // that one was slow, and the oldest
 	rest        time.Duration
+	twins       int // since it was last full
 	fullUntil   time.Time
 }
 
-// begin notes a PUT, and reports whether it may have a twin.
-func (u *uplink) begin(c *call) (room bool) {
+// begin notes a PUT, and reports whether it gets a twin.
+func (u *uplink) begin(c *call, wantsTwin bool) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.line = append(u.line, c)
-	return !u.isFull()
+	if u.isFull() || !wantsTwin {
+		return false
+	}
+	u.twins++
+	return true
 }
 
 func (u *uplink) end(c *call, succeeded bool) {
@@ -50,20 +55,28 @@ func (u *uplink) end(c *call, succeeded bool) {
 	}
 }
 
+func (u *uplink) wasFullLately() bool {
+	return u.twins < trialTwins && time.Since(u.fullUntil) < 2*strainRest
+}
+
+// isOnTrial reports whether the link has filled twice in a row, and has not carried many twins since.
+func (u *uplink) isOnTrial() bool { return u.wasFullLately() && u.rest > minUplinkRest }
+
+// isFull also begins or prolongs a rest, if PUTs queue now.
 func (u *uplink) isFull() bool {
 	now := time.Now()
-	calm := now.Sub(u.fullUntil)
 	// A queue lets PUTs out late and in order, whereas in the store's bad second none comes out.
-	// A link that has filled twice needs no such proof.
-	suspect := u.lateInOrder || u.rest > minUplinkRest && calm <= relapseTime
+	// A link on trial needs no such proof.
+	suspect := u.lateInOrder || u.isOnTrial()
 	if !suspect || len(u.line) == 0 || !u.line[0].isSlow() {
 		return now.Before(u.fullUntil)
 	}
-	if calm > relapseTime {
+	if !u.wasFullLately() {
 		u.rest = minUplinkRest
-	} else if calm > 0 {
+	} else if u.twins > 0 {
 		u.rest = min(4*u.rest, strainRest)
 	}
+	u.twins = 0
 	u.fullUntil = now.Add(u.rest)
 	return true
 }
@@ -73,5 +86,6 @@ func (u *uplink) isFull() bool {
 func (u *uplink) explains(c *call) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.isFull() && time.Since(u.moved) < standstill && slices.Contains(u.line, c)
+	crowded := u.isFull() || c.twinned && u.isOnTrial()
+	return crowded && time.Since(u.moved) < standstill && slices.Contains(u.line, c)
 }
