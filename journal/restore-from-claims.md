@@ -33,3 +33,17 @@ The price of the first row: when brokers die with the catalog, a restore that ha
 
 The transcript is kept for two backups, which is up to 7 GB of entries at the peak. A restore reads it newest first, and stops after the first backup that leaves no gap.
 It decodes a lane's part only if a table or a checkpoint may lack it. What these two gain was not measured.
+
+`tarn restore` on its defaults, after the catalog of three zones was destroyed under `tarn load`, with the whole cluster and the `standard` store on three shared cores. One run each.
+Of each time, 32 s are the two fixed waits.
+
+| Lanes | Events | Segments | Time | CPU |
+|---|---|---|---|---|
+| 4 | 21,000 | 588 | 39 s | 0.7 s |
+| 1,001 | 1,066,000 | 2,224 | 58 s | 11.5 s |
+
+## Wrong guesses
+
+- Entries are read at no one revision, so that a backlog can take any time. One that was committed meanwhile was newer than its image, which the decoder refuses. Only tests under load showed it.
+- A backup's anchor seemed as good as any. But a backup has no producers from before its checkpoints, so a restore that had lost those lacked an entry. Entries are now copied after each backup.
+- We meant to leave a hole where both copies of an image are lost. Its entries are still claims, so they are taken from the anchor before, if they lead to the band's known head.
