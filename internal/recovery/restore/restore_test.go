@@ -163,7 +163,10 @@ func TestARestoreThatStallsCannotHarmOneThatOvertookIt(t *testing.T) {
 	for stall, stalled := 1, true; stalled; stall++ {
 		w, cat, steps := newWorld(t), catalog.NewMemory(), 0
 		stalled = false
+		var stepping sync.Mutex // a stall holds the requests that are made at once, too
 		step := func(do func() error) error {
+			stepping.Lock()
+			defer stepping.Unlock()
 			if steps++; steps == stall {
 				stalled = true
 				w.adopt(cat, must(Run(w.ctx, w.config(cat))))
