@@ -182,9 +182,9 @@ func TestAWriterReachesAnotherSecuredBrokersSequencer(t *testing.T) {
 			records[i] = &kgo.Record{Topic: "t"}
 		}
 		check(t, client.ProduceSync(t.Context(), records...).FirstErr())
-		// Its own writer has had no events, so all that it commits is the other's.
-		if c.Metrics("broker-1").Sum("tarn_ingest_commit_seconds_count") < 10 {
-			return errors.New("broker-1 has committed little or nothing")
+		// Its own writer has had no events, so all that it sequences is the other's.
+		if c.Metrics("broker-1").Sum("tarn_sequencer_claims_total") < 10 {
+			return errors.New("broker-1 has sequenced little or nothing")
 		}
 		return nil
 	})

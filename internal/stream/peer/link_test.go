@@ -163,8 +163,8 @@ func TestPatienceFollowsTheRoundTrips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPair(t, "ours")
 		l, _ := p.dial(sequencerID)
-		for _, delay := range []time.Duration{200, 600, 1500} {
-			p.delay.Store(int64(delay * time.Millisecond))
+		for _, delay := range []int64{200, 600, 1500} {
+			p.delay.Store(delay * int64(time.Millisecond))
 			if awaitSilence(l, 5*time.Second) < 5*time.Second {
 				t.Fatalf("a sequencer that takes %d ms was silent", delay)
 			}
