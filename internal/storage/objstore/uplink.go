@@ -12,7 +12,7 @@ import (
 // See journal/copies-of-a-segment.md.
 const (
 	minUplinkRest = time.Second
-	// The rest is four times as long, up to strainRest, if the link fills again within trialTwins.
+	// The rest is four times as long, up to strainRest, if the link fills again within trialTwins, or stays full.
 	trialTwins = 30
 	standstill = 500 * time.Millisecond
 )
@@ -22,12 +22,12 @@ type uplink struct {
 	mu sync.Mutex
 	// line has the PUTs under way, oldest first, but for those that a later one has overtaken.
 	// Those hang in the store, and stand in no queue.
-	line        []*call
-	moved       time.Time // when one last succeeded
-	lateInOrder bool      // that one was slow, and the oldest
-	rest        time.Duration
-	twins       int // since it was last full
-	fullUntil   time.Time
+	line                 []*call
+	moved                time.Time // when one last succeeded
+	lateInOrder          bool      // that one was slow, and the oldest
+	rest                 time.Duration
+	twins                int // since it was last full
+	fullSince, fullUntil time.Time
 }
 
 // begin notes a PUT, and reports whether it gets a twin.
@@ -59,7 +59,7 @@ func (u *uplink) wasFullLately() bool {
 	return u.twins < trialTwins && time.Since(u.fullUntil) < 2*strainRest
 }
 
-// isOnTrial reports whether the link has filled twice in a row, and has not carried many twins since.
+// isOnTrial reports whether the link has been full twice in a row or for long, and has not carried many twins since.
 func (u *uplink) isOnTrial() bool { return u.wasFullLately() && u.rest > minUplinkRest }
 
 // isFull also begins or prolongs a rest, if PUTs queue now.
@@ -73,7 +73,9 @@ func (u *uplink) isFull() bool {
 	}
 	if !u.wasFullLately() {
 		u.rest = minUplinkRest
-	} else if u.twins > 0 {
+		u.fullSince = now
+	} else if u.twins > 0 || now.Sub(u.fullSince) > 2*u.rest {
+		u.fullSince = now
 		u.rest = min(4*u.rest, strainRest)
 	}
 	u.twins = 0
