@@ -151,6 +151,24 @@ func (d *imageDam) detour(_, to, address string) string {
 	return d.proxy.Listener.Addr().String()
 }
 
+// shutUntil keeps the dam shut until open is called. It opens sooner if the era ends, as it
+// may on a machine that stalls: nothing is acknowledged in the next until an image has that.
+func (d *imageDam) shutUntil(cat catalog.Reader) (open func()) {
+	ctx, cancel := context.WithCancel(d.t.Context())
+	now := must(cat.Read(ctx, catalog.Latest)).Revision
+	d.shut.Store(true)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		_ = cat.Watch(ctx, catalog.Key(cluster.EraKey), now, func([]catalog.Change) {
+			d.t.Log("a new era has begun before the put-back, so images are let through")
+			cancel()
+		})
+		d.shut.Store(false)
+	})
+	d.t.Cleanup(watching.Wait)
+	return cancel
+}
+
 // A putBack replaces the disk of a catalog under load with a copy, since which events have been acknowledged.
 type putBack struct {
 	harness.Options
@@ -193,7 +211,12 @@ func (p putBack) run(t *testing.T) {
 	stop := w.flow(c)
 	w.awaitAcks()
 
-	dam.shut.Store(p.unrecorded)
+	cat := must(catalog.Dial(catalog.EtcdConfig{Endpoints: c.Info().Catalog, Prefix: "/tarn/"}))
+	defer cat.Close()
+	openDam := func() {}
+	if p.unrecorded {
+		openDam = dam.shutUntil(cat)
+	}
 	pausedAt := time.Now()
 	for _, name := range p.paused {
 		c.Pause(name)
@@ -212,7 +235,7 @@ func (p putBack) run(t *testing.T) {
 	for _, name := range append(p.killed, "catalog-0") {
 		c.Kill(name)
 	}
-	dam.shut.Store(false)
+	openDam()
 	harness.Must(t, errors.Join(os.RemoveAll(dir), os.Rename(copied, dir)))
 	c.Restart("catalog-0")
 	for _, name := range p.paused {

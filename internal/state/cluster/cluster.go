@@ -96,6 +96,8 @@ type Cluster struct {
 	verifiedMove atomic.Int64
 	// unlisted says that this is a node, and that the catalog has yet to take its store's addresses.
 	unlisted atomic.Bool
+	// tidied says that a Mark has deleted what earlier processes left in Folder.
+	tidied atomic.Bool
 
 	seen      atomic.Int64 // the highest revision that the catalog has answered with
 	stamped   atomic.Int64 // the newest revision that stampKey is known to have had

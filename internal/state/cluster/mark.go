@@ -140,13 +140,38 @@ func (c *Cluster) replaceLostCopies(ctx context.Context) {
 // races with Mark still finds some.
 const keptMarks = 2 * markCopies
 
-// Mark verifies, and then records the catalog's revision in the bucket. The
-// sweep calls it before it deletes anything.
+// maxLightMarks bounds those that follow the mark which the catalog names.
+const maxLightMarks = 20
+
+// MarkLightly is Mark for the sweep, which calls it before it deletes anything, and also in an idle cluster. If nothing
+// has been stamped since the newest mark, no image has been stored either. One copy then does, which the catalog never names.
+func (c *Cluster) MarkLightly(ctx context.Context) error {
+	seen, err := c.verify(ctx)
+	if err != nil {
+		return err
+	}
+	named := decodeMarked(seen.marked)
+	light := slices.DeleteFunc(slices.Clone(seen.marks), func(m mark) bool { return m.epoch != c.identity.Epoch || m.revision <= named })
+	if !c.tidied.Load() || named == 0 || seen.stamp != seen.newest().revision || len(light) >= maxLightMarks {
+		return c.mark(ctx, seen)
+	}
+	stamp, err := c.stamp(ctx)
+	if err != nil {
+		return err
+	}
+	return c.store.Put(ctx, c.identity.at(stamp, c.Level()).name(), nil)
+}
+
+// Mark verifies, and then records the catalog's revision in the bucket.
 func (c *Cluster) Mark(ctx context.Context) error {
 	seen, err := c.verify(ctx)
 	if err != nil {
 		return err
 	}
+	return c.mark(ctx, seen)
+}
+
+func (c *Cluster) mark(ctx context.Context, seen evidence) (err error) {
 	now := c.identity.at(seen.revision, c.Level())
 	switch {
 	case now.level < firstWithStamps:
@@ -173,7 +198,11 @@ func (c *Cluster) Mark(ctx context.Context) error {
 	if len(stale) > 0 {
 		stale = append(stale, ProbeObject) // in the same request, so it costs nothing
 	}
-	return c.store.Delete(ctx, stale...)
+	if err := c.store.Delete(ctx, stale...); err != nil || len(stale) == 0 {
+		return err
+	}
+	c.tidied.Store(true)
+	return nil
 }
 
 // putMark stores all copies of a mark that the catalog may come to name.

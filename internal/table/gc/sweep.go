@@ -175,7 +175,7 @@ func (s *Sweeper) confirm(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.cfg.Cluster.Mark(ctx)
+	return s.cfg.Cluster.MarkLightly(ctx)
 }
 
 // remove deletes objects that have been judged. Mark must have succeeded since.
