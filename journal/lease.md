@@ -35,6 +35,24 @@ But the store's date has jumped. A look that sees a jump lists the marks before 
 Each node listed the marks every 10 s, which is 24 listings a second for 240 idle nodes. One is enough, since a node that finds a restore seals the catalog.
 They now take turns through a key. A node that has written, or cannot reach the catalog, still lists for itself.
 
+The sweep also stored six copies of a mark every 15 s. While nothing else is stamped it now stores one, which still tells a restore that the bucket is in use.
+
+| 12 brokers and 3 compactors, idle | LISTs, PUTs and DELETEs a second |
+|---|---|
+| Each node lists (by arithmetic) | 2.3 |
+| They take turns | 0.95 |
+| And a mark has one copy | 0.43 |
+
+With one table, all signed requests come to 0.61 a second. Two things were left, and either can take a cluster over one a second:
+
+- The audit of Iceberg metadata makes about 0.15 GETs a second for each table, and at most 8 for a compactor. Slowing it would let damage mislead queries for longer, and save cents.
+- Each node reads each endpoint's `Date` every 10 s, with an unsigned HEAD that names no bucket. Reading it less often would delay the alert for a wrong clock.
+
+## One store node of 20 hung
+
+4 brokers took 10,000 events a second on four shared cores, and the node hung for 70 s. All events went on being acknowledged, and the p99 of any two seconds was at most 537 ms.
+An earlier run, while other work had the machine's load average above 100, also kept up, but had a p99 of up to 3.9 s.
+
 ## What it costs
 
 - A restore always waits 12 s. `--quiet-for` used to shorten that, and no longer can, since acknowledgements rest on it.
