@@ -142,11 +142,12 @@ func (s *scene) wantEveryEntryInTheBucket() {
 	found := must(backup.Find(ctx, s.Store, s.Cluster.Identity().ID))
 	id, _ := s.behind.Place(0)
 	var end record.Offset
-	must(found.Entries(ctx, backup.EntryVisitor{
+	_, _, err := found.Entries(ctx, backup.EntryVisitor{
 		OfBand: func(e *lane.BandEntry) { end = max(end, e.Ends(id)[0]) },
 		OfLane: func(*lane.Entry) {},
 		HasAll: func() bool { return false },
-	}))
+	})
+	s.Must(err)
 	if found.Level != level.Newest || end != 6 {
 		s.t.Errorf("a restore finds level %d, and offsets up to %d", found.Level, end)
 	}
@@ -432,4 +433,30 @@ func TestTheStatusSaysWhatEachRunningNodeReads(t *testing.T) {
 	if !slices.Equal(status.Nodes, want) || status.Stage != NotBegun || s.revision() != revision {
 		t.Errorf("the status is %+v", status)
 	}
+}
+
+// Its offsets would otherwise be given out again.
+func TestAnEntryThatIsDamagedInThePauseStopsTheUpgradeUntilItIsBack(t *testing.T) {
+	fromEachLevel(t, func(s *scene) {
+		ctx := s.t.Context()
+		id, _ := s.behind.Place(0)
+		entries := must(s.Catalog.Read(ctx, catalog.Latest, id.After(0))).Ranges[0]
+		newest := entries[len(entries)-1]
+		put := func(value []byte) {
+			must(s.Catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(newest.Key, value)}}))
+		}
+		link := catalog.NewFaulty(s.Catalog, 1, catalog.Faults{})
+		link.SetHook(func(_ context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
+			if txn.Writes(catalog.Key(cluster.IdentityKey)) {
+				put([]byte("?"))
+			}
+			return send()
+		})
+		if err := Run(ctx, s.configWith(link, s.Store)); err == nil || !strings.Contains(err.Error(), newest.Key) {
+			s.t.Fatalf("got %v", err)
+		}
+		put(newest.Value)
+		s.migrate()
+		s.wantMigrated()
+	})
 }

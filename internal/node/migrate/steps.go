@@ -25,7 +25,8 @@ var stepsBeforeThePause = []step{
 
 // stepsInThePause run while nobody serves. Together they have a few seconds at 20,000 partitions,
 // so only what would otherwise lose data or give a wrong answer belongs here. Damage must not
-// fail them, since no repair can run before the pause is over.
+// fail them, since no repair can run before the pause is over. The exception is a lane's
+// entry or checkpoint in the catalog, which no repair mends, and without which offsets could be given out twice.
 var stepsInThePause = []step{
 	{"record the new level in the bucket", 3, (*migration).markBucket},
 	{"give each band one commit order", 3, (*migration).joinLanes},

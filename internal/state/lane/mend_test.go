@@ -130,7 +130,7 @@ func TestHoldSparesAProducerThatIsNewerThanTheLostCheckpoint(t *testing.T) {
 	r.mend(func(m *Mend, _ *Checkpoint) bool { return !m.DeriveHot() && m.HoldHot(100) == nil })
 
 	s = r.load()
-	if got := r.send(s, Batch{Producer: 1, Sequence: 2, Count: 1}); got.Err != ErrHeld {
+	if got := r.send(s, Batch{Producer: 1, Sequence: 2, Count: 1}); !errors.Is(got.Err, ErrHeld) {
 		t.Errorf("the lost producer got %v", got)
 	}
 	if got := r.send(s, Batch{Producer: 2, Count: 1}); got.Err != nil {
