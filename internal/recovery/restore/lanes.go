@@ -345,7 +345,11 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	var unknown [lane.Slots]record.Offset
 	for _, tenant := range b.topics.Tenants(l.Lane) {
 		for _, slot := range tenant.Partitions() {
-			unknown[slot] = max(0, l.given[slot]-l.Ends[slot]) + l.stray[slot]
+			unknown[slot] = max(0, l.given[slot]-l.Ends[slot])
+			// A claim tells exactly which offsets its block got. Its duplicates and refusals got none.
+			if !b.trustsClaims() || !l.known.Has(slot) {
+				unknown[slot] += l.stray[slot]
+			}
 			unknown[slot] = max(unknown[slot], l.claimed[slot]-l.Ends[slot])
 			unknown[slot] += record.Offset(b.uncounted) * maxRecordsInSegment
 		}
