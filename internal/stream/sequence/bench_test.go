@@ -80,7 +80,7 @@ func BenchmarkSequencer(b *testing.B) {
 			w := &eagerWriter{settled: make(chan error, inFlight)}
 			w.link = s.Connect(w)
 			w.link.Send(&sequence.Join{Replace: sequence.Nobody})
-			<-w.settled
+			must(0, <-w.settled)
 
 			for _, total := range []int{1_000_000, b.N} { // the first fills the producers' state
 				var offers []sequence.Request

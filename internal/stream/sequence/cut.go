@@ -60,7 +60,7 @@ func (t *tenure) holdsUpOthers(i int) bool {
 	}
 	// If one writer after another is slow, the cause is not theirs, and cuts would only add to it.
 	t.slowCuts = slices.DeleteFunc(t.slowCuts, func(at time.Time) bool { return time.Since(at) > cutMemory })
-	factor := time.Duration(1 + len(t.slowCuts))
+	factor := 1 + len(t.slowCuts)
 	for _, behind := range t.open[i+1:] {
 		o := behind.offer
 		if o == nil {
@@ -77,12 +77,12 @@ func (t *tenure) holdsUpOthers(i int) bool {
 }
 
 // isImpatient reports whether o is stored, and has waited for long since then and since another moment.
-func (o *offer) isImpatient(since time.Time, factor time.Duration) bool {
+func (o *offer) isImpatient(since time.Time, factor int) bool {
 	if o.stored.IsZero() {
 		return false
 	}
 	// Its own upload is the first sign of a store that has just become slow for all.
-	patience := min(factor*max(o.member.record.patience(), o.stored.Sub(o.arrived)), maxPatience)
+	patience := min(time.Duration(factor)*max(o.member.record.patience(), o.stored.Sub(o.arrived)), maxPatience)
 	return min(time.Since(o.stored), time.Since(since)) >= patience
 }
 
