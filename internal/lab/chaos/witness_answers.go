@@ -18,7 +18,7 @@ import (
 const (
 	answeredTopic = "witness_answered"
 	senders       = 16
-	// answerPatience outlasts a broker's own, so that what it says after a failed relay is heard.
+	// answerPatience outlasts a broker's own, so that what it says after a failed write is heard.
 	answerPatience = 12 * time.Second
 )
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -94,7 +95,7 @@ func (w *Writer) answerBlock(o *offer, block *block, outcomes []lane.Outcome, va
 		case vacated.Has(b.slot):
 			// Events for a deleted topic went into a slot that nobody reads, and are not confirmed.
 			b.finish(-1, topic.ErrNotFound)
-		case outcome.Repeats || outcome.Err == lane.ErrUsed:
+		case outcome.Repeats || errors.Is(outcome.Err, lane.ErrUsed):
 			retries = append(retries, newRetry(b, *outcome))
 		default:
 			b.finish(outcome.Offset, err)
@@ -108,18 +109,18 @@ func (w *Writer) answerBlock(o *offer, block *block, outcomes []lane.Outcome, va
 // refusal takes note of a batch that its sequencer has refused, and returns what its producer is told.
 func (w *Writer) refusal(o *offer, l *laneWriter, slot lane.Slot, err error) error {
 	reason, told := "sequence", err
-	switch err {
-	case topic.ErrNotFound:
+	switch {
+	case errors.Is(err, topic.ErrNotFound):
 		return err
-	case lane.ErrWithdrawn:
+	case errors.Is(err, lane.ErrWithdrawn):
 		reason, told = "moved", o.withdrawal
-	case lane.ErrHeld:
+	case errors.Is(err, lane.ErrHeld):
 		reason, told = "held", errHeld
-	case lane.ErrCrowded:
+	case errors.Is(err, lane.ErrCrowded):
 		reason, told = "crowded", errCrowded
-	case sequence.ErrUnavailable:
+	case errors.Is(err, sequence.ErrUnavailable):
 		reason, told = "refused", errUnavailable
-	case sequence.ErrBehind:
+	case errors.Is(err, sequence.ErrBehind):
 		reason, told = "backlog", errBehind
 		w.noteBehind(l, slot)
 	}
