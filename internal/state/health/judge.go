@@ -77,11 +77,14 @@ const (
 	// themselves, within restlessTime. Delays then come and go with the load, and among hundreds
 	// of nodes some are always slow for a second. Each verdict would add to that load, so a node must
 	// be slow for restlessConfirms times Confirm, unless it is at plainSeverity times its limit.
-	// If the rest of its machine is well, it must be so for that long for each restlessPlaces.
 	restlessPlaces   = 4
 	restlessTime     = 30 * time.Second
 	restlessConfirms = 6
 	plainSeverity    = 8
+	// With overloadedPlaces unsteady or avoided, the whole cluster is short of something. A node that is slow
+	// beside its well neighbours then has more work than they, which would do the same to the next node.
+	// However slow it is, it must be so for the longer, the more such places there are.
+	overloadedPlaces = 8
 
 	// MaxRetests is how many nodes are retested at once. They have no work to be judged by, so each makes probes.
 	MaxRetests = 5
@@ -225,7 +228,8 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	justBegun := now.Sub(next.watching) < afterOutage
 	inOutage := slices.ContainsFunc(slices.Collect(maps.Values(next.outages)), now.Equal)
 	mayRetest := p.nextRetests(s, now, nodes)
-	unsteady := s.unsteadyPlaces(nodes, now)
+	unsteady := countPlaces(nodes, func(name string) bool { return now.Sub(s.timers[name].recovered) < restlessTime })
+	avoided := countPlaces(nodes, func(name string) bool { return s.Verdicts[name].Phase != Healthy })
 	var accused []string
 	for _, node := range nodes {
 		finding, isSlow := slow[node.Name]
@@ -244,14 +248,7 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 			}
 			t.noteExcuse(now, s.timers[node.Name], isSlow && (hadOutage || mayHaveHadOne))
 		}
-		confirm := p.Confirm
-		if unsteady >= restlessPlaces && finding.Severity < plainSeverity {
-			confirm *= restlessConfirms
-			if isSlow && !machineIsSlow(node, nodes, slow) {
-				confirm = confirm * time.Duration(unsteady) / restlessPlaces
-			}
-		}
-		lasting := isSlow && now.Sub(t.slowSince) >= confirm && !t.catchingUp(now)
+		lasting := isSlow && now.Sub(t.slowSince) >= p.confirmTime(finding, unsteady, avoided, machineIsSlow(node, nodes, slow)) && !t.catchingUp(now)
 		confirmed := lasting && !t.excused
 
 		before := s.Verdicts[node.Name]
@@ -300,12 +297,23 @@ func machineIsSlow(of Node, nodes []Node, slow map[string]Finding) bool {
 	return of.Machine == "" || majority > 0
 }
 
-// unsteadyPlaces counts machines, so that a sick one's nodes do not excuse each other. If there is only one, it counts nodes.
-func (s State) unsteadyPlaces(nodes []Node, now time.Time) int {
+// confirmTime returns how long a finding must last, given in how many places nodes are unsteady and avoided.
+func (p Policy) confirmTime(f Finding, unsteady, avoided int, wholeMachine bool) time.Duration {
+	switch troubled := unsteady + avoided; {
+	case unsteady >= restlessPlaces && troubled >= overloadedPlaces && !wholeMachine:
+		return p.Confirm * restlessConfirms * time.Duration(troubled) / restlessPlaces
+	case unsteady >= restlessPlaces && f.Severity < plainSeverity:
+		return p.Confirm * restlessConfirms
+	}
+	return p.Confirm
+}
+
+// countPlaces counts machines, so that a sick one's nodes do not excuse each other. If there is only one, it counts nodes.
+func countPlaces(nodes []Node, counts func(name string) bool) int {
 	oneMachine := !slices.ContainsFunc(nodes, func(node Node) bool { return node.Machine != nodes[0].Machine })
 	places := map[string]bool{}
 	for _, node := range nodes {
-		if now.Sub(s.timers[node.Name].recovered) >= restlessTime {
+		if !counts(node.Name) {
 			continue
 		}
 		if oneMachine || node.Machine == "" {
