@@ -223,6 +223,7 @@ func (p *planner) next(t *Table, c census, now time.Time) (_ plan, due bool) {
 	next := plan{Owners: map[string][]int32{}, Weights: c.byZone[anyZone], Lanes: t.lanes, Homes: t.keptHomes()}
 	calm := outlook{settled: now.Sub(t.from.since) > settleTime, rested: now.Sub(p.moved) > restTime}
 	p.noteFull(c.full, now)
+	calm.anyFull = len(p.full) > 0
 
 	gauges := map[string]*gauge{}
 	moves, shortHanded := false, false

@@ -10,7 +10,7 @@ const (
 	// when fewer would have no more than their capacity, so a steady load changes nothing.
 	recruitAbove = 1.25
 	// With fewer spares than one for so many writers, an overloaded pool would lose more by the moves than it gains.
-	writersPerUsefulSpare = 8
+	writersPerUsefulSpare = 6
 	// releaseBelow keeps a slow decline from moving lanes for the sake of one writer in fifty.
 	releaseBelow = 0.87
 	// With --writers auto, no lane moves for balance until a writer has this share of its capacity.
@@ -39,6 +39,8 @@ type outlook struct {
 	proven int
 	// short is what full writers call for.
 	short shortage
+	// anyFull says that some writer of the cluster is. A move costs every client a refresh of its metadata.
+	anyFull bool
 	// watched says that peak covers long enough for writers to be released.
 	watched bool
 	// settled says that the brokers have stayed the same for settleTime.
@@ -83,7 +85,7 @@ func (s *spread) replan(o outlook) (_ *spread, urgent bool) {
 		next.gather()
 	}
 	next.scatter(s.owners, o.traffic)
-	if resized || o.demand >= repackEvents {
+	if resized || o.demand >= repackEvents && !o.anyFull {
 		next = next.packedIfWorthIt(s.owners, o.traffic)
 	}
 	if slices.Equal(next.owners, s.owners) {
