@@ -81,6 +81,10 @@ const (
 	restlessTime     = 30 * time.Second
 	restlessConfirms = 6
 	plainSeverity    = 8
+	// With overloadedPlaces unsteady or avoided, the whole cluster is short of something. A node that is slow
+	// beside its well neighbours then has more work than they, which would do the same to the next node.
+	// However slow it is, it must be so for the longer, the more such places there are.
+	overloadedPlaces = 8
 
 	// MaxRetests is how many nodes are retested at once. They have no work to be judged by, so each makes probes.
 	MaxRetests = 5
@@ -224,7 +228,8 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	justBegun := now.Sub(next.watching) < afterOutage
 	inOutage := slices.ContainsFunc(slices.Collect(maps.Values(next.outages)), now.Equal)
 	mayRetest := p.nextRetests(s, now, nodes)
-	restless := s.restless(nodes, now)
+	unsteady := countPlaces(nodes, func(name string) bool { return now.Sub(s.timers[name].recovered) < restlessTime })
+	avoided := countPlaces(nodes, func(name string) bool { return s.Verdicts[name].Phase != Healthy })
 	var accused []string
 	for _, node := range nodes {
 		finding, isSlow := slow[node.Name]
@@ -243,11 +248,7 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 			}
 			t.noteExcuse(now, s.timers[node.Name], isSlow && (hadOutage || mayHaveHadOne))
 		}
-		confirm := p.Confirm
-		if restless && finding.Severity < plainSeverity {
-			confirm *= restlessConfirms
-		}
-		lasting := isSlow && now.Sub(t.slowSince) >= confirm && !t.catchingUp(now)
+		lasting := isSlow && now.Sub(t.slowSince) >= p.confirmTime(finding, unsteady, avoided, machineIsSlow(node, nodes, slow)) && !t.catchingUp(now)
 		confirmed := lasting && !t.excused
 
 		before := s.Verdicts[node.Name]
@@ -280,12 +281,39 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	return next
 }
 
-// restless counts machines, so that a sick one's nodes do not excuse each other. If there is only one, it counts nodes.
-func (s State) restless(nodes []Node, now time.Time) bool {
+// machineIsSlow reports whether most nodes of a slow node's machine are slow.
+func machineIsSlow(of Node, nodes []Node, slow map[string]Finding) bool {
+	majority := 0
+	for _, node := range nodes {
+		_, isSlow := slow[node.Name]
+		switch {
+		case node.Machine != of.Machine:
+		case isSlow:
+			majority++
+		default:
+			majority--
+		}
+	}
+	return of.Machine == "" || majority > 0
+}
+
+// confirmTime returns how long a finding must last, given in how many places nodes are unsteady and avoided.
+func (p Policy) confirmTime(f Finding, unsteady, avoided int, wholeMachine bool) time.Duration {
+	switch troubled := unsteady + avoided; {
+	case unsteady >= restlessPlaces && troubled >= overloadedPlaces && !wholeMachine:
+		return p.Confirm * restlessConfirms * time.Duration(troubled) / restlessPlaces
+	case unsteady >= restlessPlaces && f.Severity < plainSeverity:
+		return p.Confirm * restlessConfirms
+	}
+	return p.Confirm
+}
+
+// countPlaces counts machines, so that a sick one's nodes do not excuse each other. If there is only one, it counts nodes.
+func countPlaces(nodes []Node, counts func(name string) bool) int {
 	oneMachine := !slices.ContainsFunc(nodes, func(node Node) bool { return node.Machine != nodes[0].Machine })
 	places := map[string]bool{}
 	for _, node := range nodes {
-		if now.Sub(s.timers[node.Name].recovered) >= restlessTime {
+		if !counts(node.Name) {
 			continue
 		}
 		if oneMachine || node.Machine == "" {
@@ -294,7 +322,7 @@ func (s State) restless(nodes []Node, now time.Time) bool {
 			places[node.Machine] = true
 		}
 	}
-	return len(places) >= restlessPlaces
+	return len(places)
 }
 
 // nextRetests returns the nodes whose hold is over and for which there is a place, those that have waited longest first.

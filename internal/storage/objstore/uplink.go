@@ -12,9 +12,9 @@ import (
 // See journal/copies-of-a-segment.md.
 const (
 	minUplinkRest = time.Second
-	// The rest is four times as long, up to strainRest, if the link fills again within relapseTime.
-	relapseTime = 3 * time.Second
-	standstill  = 500 * time.Millisecond
+	// The rest is four times as long, up to strainRest, if the link fills again within trialTwins, or stays full.
+	trialTwins = 30
+	standstill = 500 * time.Millisecond
 )
 
 // uplink judges from foreground PUTs whether the way to the store is full.
@@ -22,19 +22,24 @@ type uplink struct {
 	mu sync.Mutex
 	// line has the PUTs under way, oldest first, but for those that a later one has overtaken.
 	// Those hang in the store, and stand in no queue.
-	line        []*call
-	moved       time.Time // when one last succeeded
-	lateInOrder bool      // that one was slow, and the oldest
-	rest        time.Duration
-	fullUntil   time.Time
+	line                 []*call
+	moved                time.Time // when one last succeeded
+	lateInOrder          bool      // that one was slow, and the oldest
+	rest                 time.Duration
+	twins                int // since it was last full
+	fullSince, fullUntil time.Time
 }
 
-// begin notes a PUT, and reports whether it may have a twin.
-func (u *uplink) begin(c *call) (room bool) {
+// begin notes a PUT, and reports whether it gets a twin.
+func (u *uplink) begin(c *call, wantsTwin bool) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.line = append(u.line, c)
-	return !u.isFull()
+	if u.isFull() || !wantsTwin {
+		return false
+	}
+	u.twins++
+	return true
 }
 
 func (u *uplink) end(c *call, succeeded bool) {
@@ -50,20 +55,30 @@ func (u *uplink) end(c *call, succeeded bool) {
 	}
 }
 
+func (u *uplink) wasFullLately() bool {
+	return u.twins < trialTwins && time.Since(u.fullUntil) < 2*strainRest
+}
+
+// isOnTrial reports whether the link has been full twice in a row or for long, and has not carried many twins since.
+func (u *uplink) isOnTrial() bool { return u.wasFullLately() && u.rest > minUplinkRest }
+
+// isFull also begins or prolongs a rest, if PUTs queue now.
 func (u *uplink) isFull() bool {
 	now := time.Now()
-	calm := now.Sub(u.fullUntil)
 	// A queue lets PUTs out late and in order, whereas in the store's bad second none comes out.
-	// A link that has filled twice needs no such proof.
-	suspect := u.lateInOrder || u.rest > minUplinkRest && calm <= relapseTime
+	// A link on trial needs no such proof.
+	suspect := u.lateInOrder || u.isOnTrial()
 	if !suspect || len(u.line) == 0 || !u.line[0].isSlow() {
 		return now.Before(u.fullUntil)
 	}
-	if calm > relapseTime {
+	if !u.wasFullLately() {
 		u.rest = minUplinkRest
-	} else if calm > 0 {
+		u.fullSince = now
+	} else if u.twins > 0 || now.Sub(u.fullSince) > 2*u.rest {
+		u.fullSince = now
 		u.rest = min(4*u.rest, strainRest)
 	}
+	u.twins = 0
 	u.fullUntil = now.Add(u.rest)
 	return true
 }
@@ -73,5 +88,6 @@ func (u *uplink) isFull() bool {
 func (u *uplink) explains(c *call) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.isFull() && time.Since(u.moved) < standstill && slices.Contains(u.line, c)
+	crowded := u.isFull() || c.twinned && u.isOnTrial()
+	return crowded && time.Since(u.moved) < standstill && slices.Contains(u.line, c)
 }
