@@ -84,7 +84,8 @@ func (h *handler) planScan(r *http.Request) (any, error) {
 	}
 	tasks := make([]scanTask, len(files))
 	for i, f := range files {
-		file := plannedFile{Content: "data", Partition: []int32{f.Hour}, Path: h.Planner.URL(&f), Format: "parquet", Size: f.Size, Rows: f.Rows}
+		file := plannedFile{Content: "data", Path: h.Planner.URL(&f), Format: "parquet", Size: f.Size, Rows: f.Rows}
+		file.SpecID, file.Partition = f.Partition()
 		tasks[i] = scanTask{file, request.Filter}
 	}
 	return object{"status": "completed", "plan-id": "completed", "file-scan-tasks": tasks}, nil

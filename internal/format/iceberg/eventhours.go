@@ -69,7 +69,10 @@ func (m *Manifest) TimeStats() []column.Stats {
 			Upper: binary.LittleEndian.AppendUint64(nil, uint64((int64(last)+1)*hourMicros-1)),
 		}
 	}
-	stats := []column.Stats{between(column.CommitTimeID, m.MinHour, m.MaxHour)}
+	var stats []column.Stats
+	if !m.HasAnyHour() {
+		stats = append(stats, between(column.CommitTimeID, m.MinHour, m.MaxHour))
+	}
 	if m.Events.Known {
 		stats = append(stats, between(column.TimestampID, m.Events.First, m.Events.Last))
 	}

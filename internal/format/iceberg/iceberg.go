@@ -43,7 +43,7 @@ func (b Bucket) Object(url string) (string, error) {
 }
 
 // A DataFile is a table file, as a manifest describes it. Its rows are sorted
-// by partition and offset, and were all committed in one Hour.
+// by partition and offset, and were all committed in one Hour, unless that is AnyHour.
 type DataFile struct {
 	Object string
 	Hour   int32
@@ -61,14 +61,15 @@ func HourOf(ms int64) int32 {
 	return int32(ms / hourMs)
 }
 
-// NewestMs returns a commit time that no row of f is later than.
+// NewestMs returns a commit time that no new row of f is later than.
 func (f *DataFile) NewestMs() int64 {
 	for _, s := range f.Stats {
 		if s.ID == column.CommitTimeID && len(s.Upper) == 8 {
 			return int64(binary.LittleEndian.Uint64(s.Upper)) / 1000
 		}
 	}
-	return (int64(f.Hour)+1)*hourMs - 1
+	_, lastMs := BoundsOf(f.Hour) // a file of AnyHour has no new rows
+	return lastMs
 }
 
 // NewSnapshotID returns a positive id that, in practice, no snapshot has had.

@@ -60,11 +60,15 @@ func (b Bucket) EncodeList(s *Snapshot, manifests []Manifest) []byte {
 	header := []string{"snapshot-id", strconv.FormatInt(s.ID, 10), "parent-snapshot-id", parent, "sequence-number", strconv.FormatInt(s.Sequence, 10)}
 	out := newContainer(listSchema, append(header, eventHoursHeader(manifests)...)...)
 	for _, m := range manifests {
-		const specID, no = 0, 0
+		const no = 0
+		specID, hours := int64(hourlySpecID), [][2]int32{{m.MinHour, m.MaxHour}}
+		if m.HasAnyHour() {
+			specID, hours = anyHourSpecID, nil
+		}
 		out.text(b.URL(m.Object))
 		out.longs(m.Size, specID, dataContent, m.Sequence, m.MinSequence, m.SnapshotID)
 		out.longs(int64(m.Files[Added]), int64(m.Files[Existing]), int64(m.Files[Deleted]))
-		optionalArray(out, [][2]int32{{m.MinHour, m.MaxHour}}, func(bounds [2]int32) {
+		optionalArray(out, hours, func(bounds [2]int32) {
 			out.longs(no, present, no) // neither null nor NaN
 			for _, hour := range bounds {
 				out.longs(present)
@@ -93,17 +97,16 @@ func (b Bucket) readList(data []byte) ([]Manifest, error) {
 		if err != nil {
 			return nil, err
 		}
-		hours := line.Partitions()
-		if len(hours) != 1 || !isHour(hours[0].LowerBound) || !isHour(hours[0].UpperBound) {
+		minHour, maxHour, ok := hoursOf(line)
+		if !ok {
 			return nil, fmt.Errorf("%s has no range of hours", object)
 		}
 		manifests[i] = Manifest{
 			Object: object, SnapshotID: line.SnapshotID(), Sequence: line.SequenceNum(),
 			Size: line.Length(), MinSequence: line.MinSequenceNum(),
-			MinHour: int32(binary.LittleEndian.Uint32(*hours[0].LowerBound)),
-			MaxHour: int32(binary.LittleEndian.Uint32(*hours[0].UpperBound)),
-			Files:   [...]int32{Existing: line.ExistingDataFiles(), Added: line.AddedDataFiles(), Deleted: line.DeletedDataFiles()},
-			Rows:    [...]int64{Existing: line.ExistingRows(), Added: line.AddedRows(), Deleted: line.DeletedRows()},
+			MinHour: minHour, MaxHour: maxHour,
+			Files: [...]int32{Existing: line.ExistingDataFiles(), Added: line.AddedDataFiles(), Deleted: line.DeletedDataFiles()},
+			Rows:  [...]int64{Existing: line.ExistingRows(), Added: line.AddedRows(), Deleted: line.DeletedRows()},
 		}
 	}
 	f, err := parseFrame(data)
@@ -111,6 +114,17 @@ func (b Bucket) readList(data []byte) ([]Manifest, error) {
 		return nil, err
 	}
 	return manifests, readEventHours(f.header, manifests)
+}
+
+func hoursOf(line ice.ManifestFile) (first, last int32, ok bool) {
+	hours := line.Partitions()
+	if line.PartitionSpecID() == anyHourSpecID {
+		return AnyHour, AnyHour, len(hours) == 0
+	}
+	if len(hours) != 1 || !isHour(hours[0].LowerBound) || !isHour(hours[0].UpperBound) {
+		return 0, 0, false
+	}
+	return int32(binary.LittleEndian.Uint32(*hours[0].LowerBound)), int32(binary.LittleEndian.Uint32(*hours[0].UpperBound)), true
 }
 
 func isHour(bound *[]byte) bool { return bound != nil && len(*bound) == 4 }

@@ -38,11 +38,15 @@ var manifestSchema string
 
 // EncodeManifest returns a manifest of at least one entry, and the line that
 // describes it in a manifest list. Of m, the caller gives Object, SnapshotID
-// and Sequence.
+// and Sequence. Either all entries are of AnyHour, or none.
 func (b Bucket) EncodeManifest(m Manifest, schema Schema, entries []Entry) ([]byte, Manifest) {
-	out := newContainer(manifestSchema, "content", "data",
+	avroSchema, specID, fields := manifestSchema, hourlySpecID, partitionFields()
+	if entries[0].Hour == AnyHour {
+		avroSchema, specID, fields = anyHourManifestSchema, anyHourSpecID, []object{}
+	}
+	out := newContainer(avroSchema, "content", "data",
 		"schema", string(schema.JSON()), "schema-id", strconv.Itoa(schema.ID),
-		"partition-spec", string(mustMarshal(partitionFields())), "partition-spec-id", "0")
+		"partition-spec", string(mustMarshal(fields)), "partition-spec-id", strconv.Itoa(specID))
 	// One of Tarn's columns that this schema leaves out may be in a later one,
 	// and its counts must not read as zero then.
 	kinds := scalars(map[int]column.Kind{}, slices.Concat(column.Own(), schema.Columns))
@@ -101,7 +105,10 @@ func (b Bucket) writeFile(out *container, f *DataFile, kinds map[int]column.Kind
 		optionalArray(out, f.Splits, func(split int64) { out.longs(split) })
 	}
 	out.longs(absent) // equality_ids
-	out.longs(present, sortOrderID, present, int64(f.Hour))
+	out.longs(present, sortOrderID)
+	if f.Hour != AnyHour {
+		out.longs(present, int64(f.Hour))
+	}
 }
 
 // isZero reports whether a little-endian float or double is zero, of either sign.
@@ -175,7 +182,10 @@ func (b Bucket) fromIceberg(file ice.DataFile) (f DataFile, err error) {
 	case int:
 		f.Hour = int32(hour)
 	default:
-		return f, fmt.Errorf("%s has the hour %v", f.Object, hour)
+		if len(file.Partition()) > 0 {
+			return f, fmt.Errorf("%s has the hour %v", f.Object, hour)
+		}
+		f.Hour = AnyHour
 	}
 	values, nulls, nans := file.ValueCounts(), file.NullValueCounts(), file.NaNValueCounts()
 	lower, upper := file.LowerBoundValues(), file.UpperBoundValues()

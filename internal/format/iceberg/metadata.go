@@ -80,6 +80,10 @@ type Summary struct {
 	RangesURL string `json:"tarn.ranges,omitempty"`       // of its Ranges, if it has holes
 	// Damaged says that the files which the snapshot removed were lost or damaged.
 	Damaged bool `json:"tarn.removed-damaged-files,string,omitempty"`
+	// AnyHour says that this snapshot, or an earlier one, has a file of AnyHour.
+	AnyHour bool `json:"tarn.any-hour,string,omitempty"`
+	// DeletedAnyHourFiles is how many of DeletedFiles are of AnyHour. They have a manifest of their own.
+	DeletedAnyHourFiles int64 `json:"tarn.deleted-any-hour-files,string,omitempty"`
 }
 
 // Current returns the current snapshot, or nil if the table has none.
@@ -178,7 +182,7 @@ func (m Metadata) Encode() []byte {
 		Properties      properties `json:"properties"`
 	}{
 		Version: formatVersion, Metadata: m, Refs: object{}, SnapshotLog: []logged{},
-		Specs:           []object{{"spec-id": 0, "fields": partitionFields()}},
+		Specs:           m.specs(),
 		LastPartitionID: partitionFieldID,
 		OrderID:         sortOrderID,
 		Orders:          []object{{"order-id": sortOrderID, "fields": []object{ascending(column.PartitionID), ascending(column.OffsetID)}}},

@@ -70,11 +70,22 @@ func (c *Census) Objects(ctx context.Context, s State) ([]string, error) {
 			}
 		}
 		if i > 0 && snapshot.Summary.DeletedFiles > 0 && !snapshot.Summary.Damaged {
-			counts[manifestOf(list, 0)] = int(snapshot.Summary.DeletedFiles)
+			countRemovals(counts, list, &snapshot.Summary)
 		}
 	}
 	files, err := c.filesOf(ctx, counts)
 	return append(names, files...), err
+}
+
+// countRemovals notes how many files each of a snapshot's manifests of removed files has.
+func countRemovals(counts map[string]int, list string, s *iceberg.Summary) {
+	number := 0
+	for _, files := range []int64{s.DeletedFiles - s.DeletedAnyHourFiles, s.DeletedAnyHourFiles} {
+		if files > 0 {
+			counts[manifestOf(list, number)] = int(files)
+			number++
+		}
+	}
 }
 
 func (c *Census) filesOf(ctx context.Context, counts map[string]int) ([]string, error) {

@@ -71,7 +71,7 @@ func (d *draft) apply(ctx context.Context, c Change, schemaID int) error {
 	return d.finish(slices.Concat(d.written, older), c.Dropped)
 }
 
-// remove writes the manifest that records the removal of files. It returns the
+// remove writes the manifests that record the removal of files. It returns the
 // searched manifests that had none of them, and the rest of the others' entries.
 func (d *draft) remove(searched []iceberg.Manifest, files []iceberg.DataFile) (untouched []iceberg.Manifest, survivors []iceberg.Entry, _ error) {
 	wanted := make(map[string]bool, len(files))
@@ -100,7 +100,11 @@ func (d *draft) remove(searched []iceberg.Manifest, files []iceberg.DataFile) (u
 	for object := range wanted {
 		return nil, nil, fmt.Errorf("%w: no manifest has %s, which is to be removed", ErrDamaged, object)
 	}
-	d.write(removed)
+	hourly := func(e iceberg.Entry) bool { return e.Hour != iceberg.AnyHour }
+	anyHour := slices.DeleteFunc(slices.Clone(removed), hourly)
+	d.write(slices.DeleteFunc(removed, func(e iceberg.Entry) bool { return !hourly(e) }))
+	d.write(anyHour)
+	d.next.Summary.DeletedAnyHourFiles = int64(len(anyHour))
 	return untouched, survivors, nil
 }
 
@@ -130,6 +134,10 @@ func splitByHour(entries []iceberg.Entry) (parts [][]iceberg.Entry) {
 		}
 		if last := entries[n-1].Hour; n > thinFiles && last != entries[0].Hour {
 			n = slices.IndexFunc(entries, func(e iceberg.Entry) bool { return e.Hour == last })
+		}
+		// Files of any hour are in another partition spec, and cannot share a manifest with the rest.
+		for entries[0].Hour == iceberg.AnyHour && entries[n-1].Hour != iceberg.AnyHour {
+			n--
 		}
 		parts = append(parts, entries[:n:n])
 		entries = entries[n:]
@@ -175,6 +183,7 @@ func (d *draft) finish(manifests []iceberg.Manifest, dropped int64) error {
 	s.Files, s.Rows, s.Bytes = d.Files, d.Rows, d.Bytes
 	s.Manifests, s.Generation = len(d.written), uint32(d.cfg.Cluster.Generation())
 
+	d.next.NoteSpecs(d.metadata.Current(), manifests)
 	d.next.TimeMs = max(d.metadata.UpdatedMs+1, d.nowMs())
 	d.SnapshotID, d.Sequence, d.TimeMs, d.metadata.UpdatedMs = d.next.ID, d.next.Sequence, d.next.TimeMs, d.next.TimeMs
 	d.metadata.Snapshots = append(d.metadata.Snapshots, d.next)

@@ -66,7 +66,9 @@ func (w *Writer) Rebuild(ctx context.Context, prev State, schema iceberg.Schema,
 	}
 	NameRanges(&d.next, w.reader.Bucket, d.List, ranges, d.uploads)
 	d.Holes = d.next.Summary.Holes
-	d.uploads[d.List] = w.reader.Bucket.EncodeList(&d.next, slices.Concat(d.written, kept))
+	manifests := slices.Concat(d.written, kept)
+	d.next.NoteSpecs(nil, manifests)
+	d.uploads[d.List] = w.reader.Bucket.EncodeList(&d.next, manifests)
 	d.metadata = iceberg.Metadata{
 		UUID: w.table.String(), Location: Location(w.reader.Bucket, w.table), UpdatedMs: d.next.TimeMs,
 		Snapshots: []iceberg.Snapshot{d.next},

@@ -79,7 +79,8 @@ const listSuffix = "-list.avro"
 
 // manifestOf returns the name of the i'th manifest that a snapshot wrote. It
 // follows from the list's name, so what old snapshots name is known without
-// reading their lists. If the snapshot removed files, number 0 records which.
+// reading their lists. If the snapshot removed files, number 0 records which,
+// and number 1 too if they were of both partition specs.
 func manifestOf(list string, i int) string {
 	return fmt.Sprintf("%s-m%d.avro", strings.TrimSuffix(list, listSuffix), i)
 }

@@ -29,13 +29,13 @@ type rewrite struct {
 
 // A class is the manifests that may merge with each other.
 type class struct {
-	hour int32 // or anyHour
+	hour int32 // or thinHours
 	tier int   // or anyTier
 }
 
 const (
-	anyHour = math.MinInt32
-	anyTier = -1
+	thinHours = math.MaxInt32
+	anyTier   = -1
 )
 
 // planRewrite decides which manifests a change rewrites. The hour that is still
@@ -54,7 +54,9 @@ func planRewrite(manifests []iceberg.Manifest, c Change) (plan rewrite) {
 		filesByHour[m.MaxHour] += m.Live()
 	}
 	for _, f := range c.Add {
-		open = min(open, f.Hour) // a lane that catches up is still filling its hour
+		if f.Hour != iceberg.AnyHour {
+			open = min(open, f.Hour) // a lane that catches up is still filling its hour
+		}
 	}
 
 	var order []class
@@ -66,9 +68,9 @@ func planRewrite(manifests []iceberg.Manifest, c Change) (plan rewrite) {
 		}
 		k := class{m.MaxHour, tierOf(m.Live())}
 		switch {
-		case m.MaxHour >= open:
+		case m.MaxHour >= open, m.HasAnyHour():
 		case filesByHour[m.MaxHour] < thinFiles || m.MinHour < m.MaxHour-1:
-			k.hour = anyHour
+			k.hour = thinHours
 		default:
 			k.tier = anyTier
 		}

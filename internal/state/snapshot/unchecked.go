@@ -155,7 +155,7 @@ func (r Reader) checkUnlessChecksummed(ctx context.Context, m iceberg.Manifest, 
 }
 
 func entryOf(object string, info *tablefile.Info) iceberg.DataFile {
-	return iceberg.DataFile{Object: object, Hour: iceberg.HourOf(info.MinCommit), Size: info.Size, Rows: info.Rows, Splits: info.Splits, Stats: info.Stats}
+	return iceberg.DataFile{Object: object, Hour: iceberg.HourOfAll(info.MinCommit, info.MaxCommit), Size: info.Size, Rows: info.Rows, Splits: info.Splits, Stats: info.Stats}
 }
 
 // Confirms reports whether a manifest's entry agrees with what tablefile.Describe made of its file.

@@ -115,6 +115,7 @@ func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, id int
 		data, tail := bucket.EncodeManifest(iceberg.Manifest{Object: stem + "-tail.avro", SnapshotID: s.ID, Sequence: s.Sequence}, schema, entries)
 		uploads[tail.Object], manifests = data, append([]iceberg.Manifest{tail}, manifests...)
 	}
+	s.NoteSpecs(nil, manifests)
 	snapshot.NameRanges(&s, bucket, list, c.ranges, uploads)
 	uploads[list] = bucket.EncodeList(&s, manifests)
 	return s

@@ -101,7 +101,7 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 	if err != nil {
 		return nil, err
 	}
-	inHour := func(hour int32) bool { return judge(int64(hour)).some }
+	inHour := func(hour int32) bool { return hour == iceberg.AnyHour || judge(int64(hour)).some }
 	return p.search(ctx, manifests, r.Filter.bind(schema.Columns, r.IgnoreCase), inHour, r.MaxFiles)
 }
 
