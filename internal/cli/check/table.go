@@ -62,6 +62,13 @@ func (p *pass) table(ctx context.Context, of *topic.Topic) error {
 	if err := p.holdAgainstListing(ctx, snapshot.Folder(of.ID)); err != nil || p.Depth == Names {
 		return err
 	}
+	if indexErr == nil && of.Config.Compacts() {
+		compacted := func(ctx context.Context) error { return p.compacted(ctx, t.Root, w) }
+		// A file that cannot be read is reported below.
+		if err := inspect.Confirm(ctx, compacted); inspect.Unreachable(err) {
+			return err
+		}
+	}
 	return each(indexed.Chains, func(chain []*index.Node) error {
 		pieces, err := readAll(p, s, chain, func(n *index.Node) ([]piece, error) { return p.readFile(ctx, n, listed[n.Object], indexed.Starts) })
 		if err != nil || p.Depth == Files {

@@ -195,7 +195,7 @@ func Match(x Indexed, listed Listed, w Witness) {
 		switch f := listed[n.Object]; {
 		case f == nil:
 			w.Wrong("%s is in the index, but not in the snapshot", n.Object)
-		case f.Size != n.Size || f.Rows != n.Rows() || f.Hour != iceberg.HourOf(n.MinCommit) || f.Hour != iceberg.HourOf(n.MaxCommit):
+		case f.Size != n.Size || f.Rows != n.Rows() || f.Hour != n.Hour():
 			w.Wrong("%s has another size, row count or hour in the snapshot than in the index", n.Object)
 		}
 	}

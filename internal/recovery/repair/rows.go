@@ -99,11 +99,12 @@ func nodeOf(f *index.Proposal) *index.Node {
 // An assembly is a rewrite in the making.
 type assembly struct {
 	rewrite
-	want      *index.Node
-	lossCause hole.Cause
-	layout    tablefile.Layout
-	options   tablefile.Options
-	sources   map[int32][]*source // by partition, the most trusted first
+	want       *index.Node
+	lossCause  hole.Cause
+	layout     tablefile.Layout
+	options    tablefile.Options
+	sources    map[int32][]*source // by partition, the most trusted first
+	tombstones tombstones
 
 	loaded      *simplelru.LRU[*source, rows]
 	loadedBytes int
@@ -181,6 +182,9 @@ func (t *tableLook) assemble(ctx context.Context, want *index.Node, room int, so
 		a.room = room
 		a.options = tablefile.Options{}
 		a.lossCause = t.lossCause
+		if a.tombstones, err = t.findTombstones(ctx, want, all); err != nil {
+			return nil, err
+		}
 		for _, run := range want.Runs {
 			if err := a.addRun(ctx, run); err != nil {
 				return nil, err
@@ -259,16 +263,10 @@ func (a *assembly) addRun(ctx context.Context, run index.Run) error {
 			return err
 		}
 		for i := range found {
-			a.hour = max(a.hour, iceberg.HourOf(found[i].commitMs))
-			w, err := a.writer()
-			if err != nil {
-				return err
-			}
-			if err := w.Add(run.Partition, found[i].offset, found[i].commitMs, &found[i].Record); err != nil {
+			if err := a.addRow(run.Partition, &found[i]); err != nil {
 				return err
 			}
 		}
-		a.rows += int64(len(found))
 		at += record.Offset(len(found))
 		if len(found) == 0 {
 			if err := a.addHoles(run.Partition, g, &oldHoles); err != nil {
@@ -280,6 +278,22 @@ func (a *assembly) addRun(ctx context.Context, run index.Run) error {
 	}
 	a.noteLosses(run, gaps)
 	return nil
+}
+
+func (a *assembly) addRow(partition int32, r *row) error {
+	// A compacted file may have a row from each of thousands of hours, and stays one file.
+	if !a.want.HasObject() || a.want.Hour() != iceberg.AnyHour {
+		a.hour = max(a.hour, iceberg.HourOf(r.commitMs))
+	}
+	w, err := a.writer()
+	if err != nil {
+		return err
+	}
+	if a.tombstones.deletes(partition, r) {
+		return w.AddHole(partition, r.offset, r.offset+1, hole.Compacted)
+	}
+	a.rows++
+	return w.Add(partition, r.offset, r.commitMs, &r.Record)
 }
 
 // find returns consecutive rows of a run from an offset on, or else the gap there.
@@ -304,6 +318,13 @@ func (a *assembly) find(ctx context.Context, run index.Run, at record.Offset) ([
 			case a.unusable[s]:
 			case !isRow && (run.Holes.IsZero() || s.draft):
 				// The source is a repair's that was never committed. An older one may have the rows.
+				g.end = min(g.end, has.End)
+				if i < len(of) {
+					g.end = min(g.end, of[i].offset)
+				}
+			case !isRow && isCompacted(run) && s.object != a.want.Object:
+				// So may it be a compaction's. Its hole counts only if no older source has the rows.
+				g.recorded = true
 				g.end = min(g.end, has.End)
 				if i < len(of) {
 					g.end = min(g.end, of[i].offset)
@@ -347,16 +368,7 @@ func (a *assembly) load(ctx context.Context, s *source, run index.Run, at record
 		return all, nil
 	}
 	batch := append(a.ahead(s, run, at), s)
-	results, err := gather(batch, func(s *source) (all rows, _ error) {
-		damage, err := confirm(ctx, func(ctx context.Context) (err error) {
-			all, err = s.load(ctx)
-			return err
-		})
-		if damage != nil {
-			return nil, nil
-		}
-		return all, err
-	})
+	results, err := loadAll(ctx, batch)
 	if err != nil {
 		return nil, err
 	}
@@ -372,6 +384,20 @@ func (a *assembly) load(ctx context.Context, s *source, run index.Run, at record
 		a.loaded.RemoveOldest()
 	}
 	return results[len(batch)-1], nil
+}
+
+// loadAll returns the rows of each source, or nil for one that is damaged.
+func loadAll(ctx context.Context, sources []*source) ([]rows, error) {
+	return gather(sources, func(s *source) (all rows, _ error) {
+		damage, err := confirm(ctx, func(ctx context.Context) (err error) {
+			all, err = s.load(ctx)
+			return err
+		})
+		if damage != nil {
+			return nil, nil
+		}
+		return all, err
+	})
 }
 
 // ahead returns the sources other than s that a run will be taken from if they are

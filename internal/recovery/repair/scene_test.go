@@ -104,7 +104,7 @@ func (s *scene) merge(from, to int) string {
 	for _, n := range inputs {
 		footers = append(footers, must(tablefile.Open(s.get(n.Object))))
 		p.Replaces = append(p.Replaces, n.Object)
-		change.Remove = append(change.Remove, (&index.Proposal{Object: n.Object, Info: tablefile.Info{MinCommit: n.MinCommit}}).DataFile())
+		change.Remove = append(change.Remove, (&index.Proposal{Object: n.Object, Info: tablefile.Info{MinCommit: n.MinCommit, MaxCommit: n.MaxCommit}}).DataFile())
 	}
 	var out bytes.Buffer
 	p.Info = must(must(tablefile.PlanMerge(table.Layout, footers)).Run(&out, tablefile.Options{}, func(r tablefile.Read) ([]byte, error) {

@@ -95,7 +95,7 @@ func (e *Edit) chain(ctx context.Context, band Band) (*chain, error) {
 		e.chains[band] = c
 	}
 	if c.stored != nil {
-		c.page = &page{nodes: slices.Clone(c.nodes), next: c.next, ends: slices.Clone(c.ends)}
+		c.page = &page{nodes: slices.Clone(c.nodes), next: c.next, ends: slices.Clone(c.ends), cleaning: c.cleaning}
 	}
 	return c, nil
 }
@@ -171,13 +171,14 @@ func (e *Edit) Replace(ctx context.Context, p *Proposal) ([]*Node, error) {
 	if !p.IsMerge() || !slices.EqualFunc(inputs, p.Replaces, func(n *Node, name string) bool { return n.Object == name }) {
 		return nil, ErrStale
 	}
+	if err := e.checkTerms(c, p); err != nil {
+		return nil, err
+	}
 	file, sum := p.file(), summary(inputs)
 	if err := file.checkReplaces(inputs, p.Dropped); err != nil {
 		return nil, fmt.Errorf("%w: %s %v", ErrMismatch, p.Object, err)
 	}
-	// Holes keep the dates of their events. Expiring sooner would put a consumer that
-	// is in one out of range.
-	file.MinCommit, file.MaxCommit = sum.MinCommit, sum.MaxCommit
+	file.dateHoles(sum)
 	file.From, file.To = sum.From, sum.To
 	file.Typing = sum.Typing // a merge moves cells, and shreds nothing again
 	// At worst, the dropped rows were all of those without leftovers.

@@ -55,6 +55,12 @@ var (
 	proposalAfterARefill = &Proposal{Band: 1, Object: "g", Replaces: []string{"f"}, From: 11, Rewrite: Refilled, Info: tablefile.Info{
 		Layout: 8, Refilled: 7, Size: 900, Rows: 50, Runs: []tablefile.Run{{Partition: 20, First: 350, End: 400, MaxTimestamp: 7}},
 	}}
+	sampleCleaning     = Cleaning{Basis: "b", Clean: Boundary{20, Offsets{300, 0, 4}}, Marks: []TombstoneMark{{Boundary{20, Offsets{100}}, 2000}}}
+	pageWithCleaning   = &page{next: 12, ends: Offsets{400, 0, 9}, nodes: pageWithHoles.nodes, cleaning: sampleCleaning}
+	proposalOfCleaning = &Proposal{
+		Band: 1, Object: "g", Replaces: []string{"f"}, From: 11, Rewrite: Cleaned, Info: tablefile.Info{Runs: []tablefile.Run{}},
+		Terms: &Terms{Basis: "a", MinLagMs: 5, TombstoneMs: 60}, Cleaning: &sampleCleaning,
+	}
 	sampleStarts   = Offsets{5, 0, 1 << 40}
 	rootWithStarts = &Root{Commits: 7, Starts: "s", folded: map[lane.ID]lane.Position{15: 300}, startsCopy: sampleStarts}
 )
@@ -93,6 +99,8 @@ var codecs = map[string]codec{
 	"proposal-of-rewrite.v2":     proposalCodec.of(proposalOfRewrite),
 	"page-with-refills.v3":       pageCodec.of(pageWithRefills),
 	"proposal-after-a-refill.v3": proposalCodec.of(proposalAfterARefill),
+	"page-with-cleaning.v4":      pageCodec.of(pageWithCleaning),
+	"proposal-of-cleaning.v4":    proposalCodec.of(proposalOfCleaning),
 	"starts.v1":                  {startsFormat, sampleStarts, func(v any) []byte { return encodeStarts(v.(Offsets)) }, func(b []byte) (any, error) { return decodeStarts(b) }},
 }
 

@@ -23,6 +23,21 @@ func (n *Node) checkRows() error {
 	return nil
 }
 
+// Hour returns the Iceberg partition of a file that has an object.
+func (n *Node) Hour() int32 { return iceberg.HourOfAll(n.MinCommit, n.MaxCommit) }
+
+// dateHoles gives a new file, whose commit times are still its rows', those of what it replaces.
+// Holes keep the dates of their events: expiring sooner would put a consumer that is in one out of range.
+// But the times also tell the file's Hour, so they stay within that.
+func (n *Node) dateHoles(replaced *Node) {
+	hour := n.Hour()
+	n.MinCommit, n.MaxCommit = replaced.MinCommit, replaced.MaxCommit
+	if n.HasObject() && hour != iceberg.AnyHour {
+		firstMs, lastMs := iceberg.BoundsOf(hour)
+		n.MinCommit, n.MaxCommit = max(n.MinCommit, firstMs), min(n.MaxCommit, lastMs)
+	}
+}
+
 var errOtherRows = errors.New("does not hold the rows of the files that it replaces")
 
 // checkReplaces makes sure that a file has exactly the offsets of its inputs, all

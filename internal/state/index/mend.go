@@ -85,6 +85,7 @@ func (r *Reader) Mend(ctx context.Context, t *topic.Topic, root *Root, newName f
 			c.ends = c.ends.raised(partition-c.firstPartition, end)
 		}
 		c.nodes, c.next = renumber(mended.Files, e.nextSerial(ctx, band))
+		e.forgetCleaning(c)
 	}
 	return e, nil
 }

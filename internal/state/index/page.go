@@ -13,16 +13,17 @@ import (
 )
 
 var (
-	pageFormat   = envelope.Format{Tag: "IP", Version: 3, Oldest: 1}
+	pageFormat   = envelope.Format{Tag: "IP", Version: 4, Oldest: 1}
 	startsFormat = envelope.Format{Tag: "IS", Version: 1}
 )
 
 // The sections of version 2, in a page or a proposal. One that needs none is
 // written as version 1.
 const (
-	holesSection   = 1
-	typingSection  = 2 // only in a page
-	refillsSection = 3 // only in a page of version 3
+	holesSection    = 1
+	typingSection   = 2 // only in a page
+	refillsSection  = 3 // only in a page of version 3
+	cleaningSection = 4 // only in a section of the head, of version 4
 )
 
 const (
@@ -36,8 +37,9 @@ const (
 type page struct {
 	nodes []*Node
 
-	next Serial
-	ends Offsets // from the band's first partition
+	next     Serial
+	ends     Offsets // from the band's first partition
+	cleaning Cleaning
 
 	stored []byte // kept for sections, which a commit copies if they are unchanged
 }
@@ -45,7 +47,7 @@ type page struct {
 // memory estimates what a cache pays for p.
 func (p *page) memory() int {
 	const nodeBytes, runBytes = 240, 40
-	size := nodeBytes + len(p.stored) + 8*len(p.ends)
+	size := nodeBytes + len(p.stored) + 8*len(p.ends) + 8*len(p.cleaning.Clean.Offsets)*(1+len(p.cleaning.Marks))
 	for _, n := range p.nodes {
 		size += nodeBytes + runBytes*len(n.Runs)
 	}
@@ -57,11 +59,15 @@ func (p *page) encode() []byte {
 	sections := appendHoles(nil, p.nodes)
 	sections = appendTyping(sections, p.nodes)
 	sections = appendRefills(sections, p.nodes)
+	sections = appendCleaning(sections, p.cleaning)
 	switch {
+	case p.cleaning.Basis != "": // it needs the newest version
 	case len(sections) == 0:
 		format = format.At(1)
 	case !hasRefills(p.nodes):
 		format = format.At(2)
+	default:
+		format = format.At(3)
 	}
 	b := format.Begin(make([]byte, 0, p.memory()/5))
 	b = appendOffsets(binary.AppendUvarint(b, uint64(p.next)), p.ends)
@@ -107,6 +113,8 @@ func decodePage(data []byte) (*page, error) {
 				readTyping(section, p.nodes)
 			case refillsSection:
 				readRefills(section, p.nodes)
+			case cleaningSection:
+				p.cleaning = readCleaning(section)
 			}
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-var proposalFormat = envelope.Format{Tag: "PR", Version: 3, Oldest: 1}
+var proposalFormat = envelope.Format{Tag: "PR", Version: 4, Oldest: 1}
 
 // maxProposalText leaves room in a transaction for a proposal's runs and moves.
 const maxProposalText = catalog.MaxBytes / 2
@@ -50,6 +50,9 @@ type Proposal struct {
 	// OutlivedMs is set if the rows that were trimmed are known to be older than that.
 	// A release that does not know it refuses the trim if the table has a retention of its own.
 	OutlivedMs int64 `json:"outlived_ms,omitempty"`
+	// Terms is set if it comes from compaction, and Cleaning if it ends a pass of that.
+	Terms    *Terms    `json:"terms,omitempty"`
+	Cleaning *Cleaning `json:"cleaning,omitempty"`
 }
 
 // A Move takes a table's position in a lane from From to To.
@@ -84,7 +87,7 @@ func (p *Proposal) HasObject() bool { return p.Info.Size > 0 }
 // DataFile describes p's file for a manifest. p must have an object.
 func (p *Proposal) DataFile() iceberg.DataFile {
 	return iceberg.DataFile{
-		Object: p.Object, Hour: iceberg.HourOf(p.Info.MinCommit),
+		Object: p.Object, Hour: iceberg.HourOfAll(p.Info.MinCommit, p.Info.MaxCommit),
 		Size: p.Info.Size, Rows: p.Info.Rows, Splits: p.Info.Splits, Stats: p.Info.Stats,
 	}
 }
@@ -112,7 +115,9 @@ func (p *Proposal) encode() []byte {
 	format := proposalFormat
 	sections := appendHoles(nil, []*Node{file})
 	switch {
-	case p.Info.Refilled > 0: // it needs the newest version
+	case p.Terms != nil: // it needs the newest version
+	case p.Info.Refilled > 0:
+		format = format.At(3)
 	case len(sections) == 0 && p.Rewrite == "":
 		format = format.At(1)
 	default:

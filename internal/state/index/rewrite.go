@@ -20,6 +20,8 @@ const (
 	// Trimmed is Refilled without some offsets that lie below their partitions'
 	// starts. If that is all of them, it has no runs and no object.
 	Trimmed Rewrite = "trimmed"
+	// Cleaned has no object either. It ends a pass of compaction, of which the file is the last.
+	Cleaned Rewrite = "cleaned"
 )
 
 // HasBelow reports whether any of n's offsets lie below their partitions' starts.
@@ -47,6 +49,8 @@ func (e *Edit) Rewrite(ctx context.Context, p *Proposal) (*Node, error) {
 	}
 	input, file := found[0], p.file()
 	switch p.Rewrite {
+	case Cleaned:
+		return input, e.markCleaned(c, p, input)
 	case Examined:
 		file = new(*input)
 		file.Typing = TypingOf(&p.Info)
@@ -68,7 +72,7 @@ func (e *Edit) Rewrite(ctx context.Context, p *Proposal) (*Node, error) {
 		return input, e.remove(ctx, c, input)
 	}
 	if !file.Holes().IsZero() {
-		file.MinCommit, file.MaxCommit = input.MinCommit, input.MaxCommit // as in Replace
+		file.dateHoles(input)
 	}
 	file.From, file.To = input.From, input.To
 	return input, e.splice(ctx, c, file.From, file.To, []*Node{file})

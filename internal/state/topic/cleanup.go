@@ -25,6 +25,10 @@ const (
 	PolicyDelete  = "delete"
 )
 
+// CompactedFreshness is how long a broker may serve a compacted topic without looking at its table.
+// Tombstones are kept that much longer, since a consumer may get the events that they delete until then.
+const CompactedFreshness = 10 * time.Second
+
 func isCleanupPolicy(value string) error {
 	if value == "" {
 		return nil // as on Kafka, every event is kept for ever

@@ -33,8 +33,9 @@ type plan struct {
 	err    error
 
 	// Guarded by planner.mu.
-	made bool
-	used time.Time
+	made   bool
+	used   time.Time
+	madeAt time.Time
 }
 
 func (p *plan) covers(offset record.Offset) bool {
@@ -61,7 +62,7 @@ func (p *planner) find(at place, offset record.Offset, now time.Time) *plan {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, plan := range slices.Backward(p.plans[at.claimant()]) {
-		if plan.made && plan.covers(offset) {
+		if plan.made && plan.covers(offset) && !at.mayBeCompacted(plan.madeAt, now) {
 			plan.used = now
 			return plan
 		}
@@ -99,6 +100,7 @@ func (p *planner) request(at place, offset record.Offset, previous *plan) {
 		}
 		p.mu.Lock()
 		next.made, next.used = true, time.Now()
+		next.madeAt = next.used
 		p.planning--
 		p.mu.Unlock()
 		p.r.loaded.raise()

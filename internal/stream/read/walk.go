@@ -49,7 +49,7 @@ type walk struct {
 func (w *walk) run(window window) {
 	for again := true; again; {
 		began := w.from
-		entries := window.from(w.slot, w.next)
+		entries := w.nextEntries(window)
 		if entries == nil || !w.throughWindow(entries) {
 			w.throughPlan(window)
 		}
@@ -126,7 +126,7 @@ func (w *walk) throughPlan(window window) {
 	}
 	for w.throughPieces(plan) && w.next < w.want.HighWatermark {
 		// A page group can end inside an entry's run, whose start must not be repeated.
-		if entries := window.from(w.slot, w.next); entries != nil && entries[0].Runs[w.slot].First == w.next {
+		if entries := w.nextEntries(window); entries != nil && entries[0].Runs[w.slot].First == w.next {
 			w.throughWindow(entries)
 			return
 		}

@@ -35,7 +35,7 @@ type draft struct {
 
 	// Streaming readers take appends and skip the rest, so each kind of change
 	// is a snapshot of its own.
-	expired, trimmed, merged, salvaged, appended snapshot.Change
+	expired, trimmed, merged, compacted, salvaged, appended snapshot.Change
 
 	refresh  bool             // the metadata changes even if no file does
 	examined bool             // so does the index
@@ -52,7 +52,7 @@ type draft struct {
 }
 
 func (d *draft) changes() []snapshot.Change {
-	changes := slices.DeleteFunc([]snapshot.Change{d.expired, d.trimmed, d.merged, d.salvaged, d.appended}, snapshot.Change.IsZero)
+	changes := slices.DeleteFunc([]snapshot.Change{d.expired, d.trimmed, d.merged, d.compacted, d.salvaged, d.appended}, snapshot.Change.IsZero)
 	if len(changes) == 0 {
 		return nil
 	}
@@ -73,6 +73,8 @@ func (d *draft) changeFor(p *index.Proposal) *snapshot.Change {
 		return &d.trimmed
 	case p.Dropped.Of(hole.LostObject) > 0:
 		return &d.salvaged
+	case p.Dropped.Of(hole.Compacted) > 0:
+		return &d.compacted
 	}
 	return &d.merged
 }
@@ -97,7 +99,7 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 	d.more = d.more || len(d.done) < len(base.Proposals)
 	// The edit goes through the snapshots in their order, so that each can be told
 	// the ranges that it covers.
-	for _, change := range []*snapshot.Change{&d.expired, &d.trimmed, &d.merged, &d.salvaged, &d.appended} {
+	for _, change := range []*snapshot.Change{&d.expired, &d.trimmed, &d.merged, &d.compacted, &d.salvaged, &d.appended} {
 		for _, p := range d.done {
 			if d.changeFor(p) != change {
 				continue
@@ -216,7 +218,7 @@ func (d *draft) takeRewrite(ctx context.Context, p *index.Proposal, change *snap
 	if err != nil {
 		return err
 	}
-	if p.Rewrite == index.Examined {
+	if p.Rewrite == index.Examined || p.Rewrite == index.Cleaned {
 		d.examined = true
 		return nil
 	}
@@ -237,7 +239,7 @@ func add(change *snapshot.Change, p *index.Proposal) {
 func remove(change *snapshot.Change, files []*index.Node) {
 	for _, n := range files {
 		if n.HasObject() {
-			change.Remove = append(change.Remove, iceberg.DataFile{Object: n.Object, Hour: iceberg.HourOf(n.MinCommit)})
+			change.Remove = append(change.Remove, iceberg.DataFile{Object: n.Object, Hour: n.Hour()})
 		} else {
 			change.Fileless = true
 		}

@@ -64,7 +64,7 @@ func RebuildIceberg(ctx context.Context, w *snapshot.Writer, r *index.Reader, ro
 			return snapshot.State{}, fmt.Errorf("reading the file index: %w", err)
 		}
 		if n.HasObject() {
-			files = append(files, iceberg.DataFile{Object: n.Object, Hour: iceberg.HourOf(n.MinCommit), Size: n.Size, Rows: n.Rows()})
+			files = append(files, iceberg.DataFile{Object: n.Object, Hour: n.Hour(), Size: n.Size, Rows: n.Rows()})
 		}
 	}
 	ranges, err := r.Ranges(ctx, root)

@@ -14,8 +14,8 @@ import (
 )
 
 // A file expires with its newest event, so its span is how late its oldest can be. One that
-// was merged before the retention was lowered, or folded after the compactors were away, can
-// span more than the retention allows. It is cut: read, to raise the starts past its events
+// was merged or compacted before the retention was lowered, or folded after the compactors were away,
+// can span more than the retention allows. It is cut: read, to raise the starts past its events
 // that have expired. Trimming then treats those as it does the rows below any start.
 //
 // A table with a retention of its own does not follow the starts, so its file is cut by that retention too.
@@ -28,8 +28,8 @@ const spanSlack = 5 * time.Second
 // cut cuts a chain's first unexpired file if that is due, and reports whether it may yet be.
 func (m *Merger) cut(ctx context.Context, t *topic.Topic, c *chain, root *index.Root) (pending bool, _ error) {
 	retention := t.Config.Retention()
-	if spanFor(retention) == time.Hour {
-		return false, nil // no file spans more
+	if retention == topic.Forever {
+		return false, nil
 	}
 	now := m.Past()
 	if now.IsZero() {
@@ -77,7 +77,7 @@ func cutDue(file *index.Node, lastMs, cutoffMs int64, retention time.Duration) (
 // Only rows below the starts may leave, since the stream is served from the same file.
 func (m *Merger) cutTable(ctx context.Context, t *topic.Topic, c *chain, v chainView) (files []*index.Node, _ trim, pending bool, _ error) {
 	retention := t.Config.TableRetention()
-	if spanFor(retention) == time.Hour {
+	if retention == topic.Forever {
 		return nil, trim{}, false, nil
 	}
 	now := m.Past()

@@ -81,6 +81,7 @@ type Merger struct {
 
 	backfilling, naming, trimming *budget
 	maxDecodedBytes               int64 // of one merge
+	compactions                   *compactions
 
 	inputs, files, fileBytes, failures prometheus.Counter
 	rewrites, rewrittenBytes           *prometheus.CounterVec
@@ -105,6 +106,7 @@ func New(cfg Config) *Merger {
 		failures:  counter("failures_total", "Times that a chain could not be merged or rewritten."),
 
 		maxDecodedBytes: maxDecodedBytes,
+		compactions:     newCompactions(cfg),
 		backfilling:     backfilling,
 		naming:          backfilling.forNames(),
 		trimming:        newBudget(cfg.TrimBytesPerS),
@@ -128,6 +130,7 @@ type chain struct {
 	tableCutMs int64        // the last cutoff for which a file was read to apply the table's own retention
 	trim       trimRound
 	backfill   backfillRound
+	compaction compactionRound
 	idleAt     basis // on which there was nothing to wait for
 	failed     bool
 	turnsLeft  int // that it gets before the next pass: see pressOn
@@ -153,6 +156,7 @@ type plan struct {
 func (m *Merger) Run(ctx context.Context) {
 	var work errgroup.Group
 	work.SetLimit(maxChains)
+	defer m.compactions.running.Wait()
 	defer work.Wait()
 	chains := map[chainID]*chain{}
 	tick := time.NewTicker(m.passEvery())
@@ -170,7 +174,30 @@ func (m *Merger) Run(ctx context.Context) {
 
 // pace is the grace period, unless there are too many tables to keep up with it.
 func (m *Merger) pace() time.Duration {
-	return max(m.Grace, time.Duration(len(m.Topics.Current().All()))*time.Second/tablesPerS)
+	return max(m.Grace, m.tablesPace())
+}
+
+// tablesPace is how long it takes to give every table a turn.
+func (m *Merger) tablesPace() time.Duration {
+	return time.Duration(len(m.Topics.Current().All())) * time.Second / tablesPerS
+}
+
+func (m *Merger) policyOf(t *topic.Topic) Policy {
+	policy := NewPolicy(m.MemoryBytes, m.pace(), t.Config.Retention())
+	if lag := t.Config.MinCompactionLag(); lag > 0 && t.Config.Compacts() {
+		// A file is old enough with its newest event, by when its oldest must not be overdue.
+		policy.MaxSpan = min(policy.MaxSpan, max(min(lag, t.Config.MaxCompactionLag()-lag), policy.Wait))
+	}
+	return policy
+}
+
+// readBand returns a table with the proposals of one band.
+func (m *Merger) readBand(ctx context.Context, id topic.ID, band index.Band) (*index.Table, error) {
+	view, err := m.Catalog.Read(ctx, catalog.Latest, index.BandRanges(id, band)...)
+	if err != nil {
+		return nil, err
+	}
+	return index.DecodeTable(id, view.Ranges)
 }
 
 func (m *Merger) passEvery() time.Duration { return min(waitFor(m.pace())/2, maxPassEvery) }
@@ -270,11 +297,8 @@ func (m *Merger) report(ctx context.Context, c *chain, err error) {
 // least as new as b.
 func (m *Merger) tend(ctx context.Context, c *chain, b basis) error {
 	t := b.topic
-	view, err := m.Catalog.Read(ctx, catalog.Latest, index.BandRanges(t.ID, c.band)...)
-	if err != nil {
-		return err
-	}
-	table, err := index.DecodeTable(t.ID, view.Ranges)
+	c.compaction.reap(m.passEvery())
+	table, err := m.readBand(ctx, t.ID, c.band)
 	if err != nil || slices.ContainsFunc(table.Proposals, (*index.Proposal).IsMerge) {
 		return err
 	}
@@ -338,12 +362,24 @@ func (m *Merger) whileExists(ctx context.Context, id topic.ID) (_ context.Contex
 	}
 }
 
-// plan gives a file to a merge first, since that is cheap and makes fewer files to
+// plan leaves a compaction its files. It gives any other to a merge first, since that is cheap and makes fewer files to
 // rewrite. Trimming comes next, since it backfills too.
 func (m *Merger) plan(ctx context.Context, t *topic.Topic, c *chain, root *index.Root, layout tablefile.Layout) (p plan, _ error) {
-	policy := NewPolicy(m.MemoryBytes, m.pace(), t.Config.Retention())
-	merges, left, mergeErr := policy.Due(ctx, m.Index, root, c.band, &c.settled, m.Now())
+	free, compactionPending, err := m.compact(ctx, t, c, root, layout)
+	if err != nil {
+		return plan{}, err
+	}
+	settled := &c.settled
+	if free > c.settled {
+		settled = &free // only for now, since the topic may cease to be compacted
+	}
+	policy := m.policyOf(t)
+	merges, left, mergeErr := policy.Due(ctx, m.Index, root, c.band, settled, m.Now())
 	p.merges = merges[:min(len(merges), maxMerges)]
+	if c.compaction.running != nil {
+		p.pending = true
+		return p, mergeErr
+	}
 	v := chainView{reader: m.Index, root: root, band: c.band, merges: p.merges, now: time.Now()}
 
 	var trimPending, backfillPending bool
@@ -360,7 +396,7 @@ func (m *Merger) plan(ctx context.Context, t *topic.Topic, c *chain, root *index
 	if layout.Backfills() && !m.backfilling.off() {
 		p.backfills, backfillPending, backfillErr = c.backfill.plan(ctx, v, layout, m.passEvery())
 	}
-	p.pending = left > 1 || trimPending || backfillPending
+	p.pending = left > 1 || trimPending || backfillPending || compactionPending
 	return p, errors.Join(mergeErr, trimErr, backfillErr)
 }
 

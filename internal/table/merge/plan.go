@@ -7,6 +7,8 @@
 // The same planner has single files rewritten, in the same way and for two reasons.
 // Backfill shreds old rows again once the table has more columns. Trimming takes
 // out the rows below a start that DeleteRecords has raised.
+//
+// Compaction is a merge that leaves rows out: see compact.go.
 package merge
 
 import (
@@ -124,7 +126,7 @@ func (p Policy) stretch(files []*index.Node, now time.Time) (n int, closed bool)
 	hour := iceberg.HourOf(first.MinCommit)
 	for n = 1; n < len(files) && n < maxInputs && size < p.TargetBytes; n++ {
 		f := files[n]
-		if weight(f) >= large || size+weight(f) > p.maxBytes() || iceberg.HourOf(f.MinCommit) != hour ||
+		if weight(f) >= large || size+weight(f) > p.maxBytes() || iceberg.HourOf(f.MinCommit) != hour || iceberg.HourOf(f.MaxCommit) != hour ||
 			f.MaxCommit-first.MinCommit > p.MaxSpan.Milliseconds() {
 			return n, true
 		}

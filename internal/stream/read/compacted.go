@@ -1,0 +1,30 @@
+package read
+
+// A broker keeps recent entries and plans, and those go on leading to events that compaction
+// has since dropped. A consumer could then get an event long after that, and miss the tombstone
+// that deletes it. So for a compacted topic neither is used beyond topic.CompactedFreshness.
+
+import (
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// mayBeCompacted reports whether what was known of a partition at some time is too old to serve.
+func (at place) mayBeCompacted(known, now time.Time) bool {
+	return now.Sub(known) > topic.CompactedFreshness && at.topic.Config.Compacts()
+}
+
+// nextEntries returns the window from the walk's next offset on, or nil if that needs a plan.
+func (w *walk) nextEntries(window window) window {
+	entries := window.from(w.slot, w.next)
+	if entries == nil {
+		return nil
+	}
+	// A new follower's first entries may be old when they arrive, and only their date tells.
+	first := entries[0]
+	if w.mayBeCompacted(first.arrived, w.now) || w.mayBeCompacted(time.UnixMilli(first.TimeMs), w.now) {
+		return nil
+	}
+	return entries
+}
