@@ -19,7 +19,7 @@ import (
 
 type loadCmd struct {
 	command.ClusterFlags
-	Workload string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray,json-only" help:"Traffic to send: larkfield, surge, crowd, many-tables, spray or json-only."`
+	Workload string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray,json-only,compacted" help:"Traffic to send: larkfield, surge, crowd, many-tables, spray, json-only or compacted."`
 	Scale    float64       `default:"0.01" help:"Share of the full load, which is 1.5M events/s from 600 producers over 20,000 partitions."`
 	Duration time.Duration `default:"30s" help:"How long to send. The final checks come after."`
 	Seed     *uint64       `placeholder:"N" help:"Seed of the data and the restarts. Default: a new one."`
@@ -30,6 +30,9 @@ type loadCmd struct {
 	HotRate    float64       `group:"Apart from the scale" placeholder:"N" help:"Events a second to move to the first topic's busiest key, which has 12,000 at the full load."`
 	Zones      []string      `placeholder:"ZONE" help:"Zones, given to the producers and consumers in turn."`
 	Retention  time.Duration `help:"retention.ms of the topics, so that a long run fits a disk. Default: the cluster's."`
+
+	Keys      int    `group:"The compacted workload" placeholder:"N" help:"Keys. Scale 1 is 50,000 updates a second of 10M keys."`
+	KeyChoice string `group:"The compacted workload" default:"even" enum:"even,hot" help:"How updates fall on them: even, or hot, by Zipf's law."`
 
 	LiveRate    float64  `group:"Analysts" placeholder:"N" help:"More loads of live tables a second, all through one address. Each is timed and checked."`
 	LiveTables  []string `group:"Analysts" placeholder:"TOPIC" help:"The tables that they pick from. Default: all."`
@@ -80,6 +83,9 @@ func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	if c.NoTables {
 		config.Iceberg = ""
+	}
+	if c.Workload == "compacted" {
+		return c.runCompacted(ctx, config, log)
 	}
 	config.Peers, config.Process = c.Peers, c.Process
 	config.Workload, config.Scale, config.Duration, config.Seed = load.Workload(c.Workload), c.Scale, c.Duration, seedOr(c.Seed)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
@@ -32,7 +33,8 @@ func (w *world) settle() {
 	if err != nil || report.Violations > 0 {
 		w.violate(sound, "%v %v", report.Found, err)
 	}
-	if !w.Holes && !w.AcceptLoss && !report.Holes.IsZero() {
+	onlyCompacted := w.Compaction && report.Holes.Total() == report.Holes.Of(hole.Compacted)
+	if !w.Holes && !w.AcceptLoss && !onlyCompacted && !report.Holes.IsZero() {
 		w.violate(sound, "nobody asked for holes, and there are %v", report.Holes)
 	}
 	for cause, n := range report.Holes.All() {

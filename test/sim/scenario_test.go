@@ -40,6 +40,8 @@ type scenario struct {
 	ScrubBytesPerS int64
 	// Holes says that an operator makes holes all the while.
 	Holes bool
+	// Compaction adds a compacted topic.
+	Compaction bool
 	// WriterEvents, if set, has only as many brokers write as the load needs.
 	WriterEvents int
 
@@ -124,6 +126,10 @@ func simulate(s *scenario) (*world, error) {
 	}
 	if w.vandal != nil {
 		w.addDamage(ctx, &config)
+	}
+	if s.Compaction {
+		stop := w.addCompaction(ctx, &config)
+		defer stop()
 	}
 	report, err := load.Run(ctx, config)
 	if err != nil {

@@ -116,6 +116,13 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 			return nil, err
 		}
 	}
+	compacted, err := stand.startCompacted(ctx, config, traffic.Iceberg)
+	if err != nil {
+		return nil, err
+	}
+	if compacted != nil {
+		defer compacted.Close()
+	}
 	cat, err := info.DialCatalog()
 	if err != nil {
 		return nil, err
@@ -130,6 +137,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	traffic.During = func(during context.Context) {
 		var watching sync.WaitGroup
 		watching.Go(func() { stand.watch(during, witnesses) })
+		if compacted != nil {
+			watching.Go(func() { compacted.Drive(during) })
+		}
 		if upgrade != nil {
 			watching.Go(func() { upgrade.run(ctx, n) })
 		}
@@ -150,7 +160,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 
 	report := newReport(result, n.done, config.Load.Duration)
+	var concluding sync.WaitGroup
+	if compacted != nil {
+		concluding.Go(func() { report.Compacted = new(compacted.Conclude(ctx)) })
+	}
 	stand.conclude(ctx, witnesses)
+	concluding.Wait()
 	stand.testify(report)
 	if upgrade != nil {
 		report.judgeUpgrade(upgrade)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/damage"
+	"github.com/tarnhq/tarn/internal/lab/keyed"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 )
@@ -25,6 +26,8 @@ type Report struct {
 	AckedUnderFaults int64 `json:"acked_under_faults"`
 	// Witnessed counts the rounds in which a witness got all its answers.
 	Witnessed map[verify.Promise]int `json:"witnessed,omitempty"`
+	// Compacted is of the witnesses' compacted topic.
+	Compacted *keyed.Report `json:"compacted,omitempty"`
 	// RecoveryS is the time from a drill's end to normal service.
 	RecoveryS *float64 `json:"recovery_s,omitempty"`
 	// AvoidedS is the time from the start of a slow drill until new events were on time again.
@@ -68,6 +71,9 @@ func (r *Report) Summary() string {
 	summary := fmt.Sprintf("%d faults: %s\n%d events were acknowledged before the healing\n", r.Faults, listCounts(r.FaultsByKind), r.AckedUnderFaults)
 	if len(r.Witnessed) > 0 {
 		summary += fmt.Sprintf("witnesses' rounds: %s\n", listCounts(r.Witnessed))
+	}
+	if r.Compacted != nil {
+		summary += r.Compacted.Summary()
 	}
 	if r.RecoveryS != nil {
 		summary += fmt.Sprintf("service was normal again %.0f s after the drill\n", *r.RecoveryS)
