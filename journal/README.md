@@ -106,6 +106,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [fold-pace](fold-pace.md) | A band has a round every 2.5 s, a table of one band is folded less often, and merges ride with appends |
 | [file-index](file-index.md) | Files hold fixed bands of 16 lanes, and each band's list is a small head over a tree |
 | [costly-tables](costly-tables.md) | A value's work is bounded by its bytes, a table that is too much work gets rounds of its own, and nothing holds a whole backlog |
+| [compaction](compaction.md) | Compacted topics are rewritten by merges that leave rows out, within bounded memory |
 | [merge-policy](merge-policy.md) | A busy band is rewritten once, into files of 600 MiB, and others in tiers by rows |
 | [page-groups](page-groups.md) | Engines read row groups of a million rows, and consumers one page of each column |
 | [placed-sum](placed-sum.md) | A row is rendered when it is folded; merges and the scrubber check sums |

@@ -229,3 +229,6 @@ Except in the simulation, every node was a process of its own, on one machine, u
 | 133 | Certificates can be replaced with no restart. A node keeps the last good set while its files do not fit together, and open connections carry on. *Narrowed: a new CA needs a restart of the catalog's members* | [security](../docs/operate/security.md#changing-certificates) | Replace them under load, the key later than the certificate | held |
 | 134 | A query on the console's SQL page cannot learn what files there are outside its folder, and its process holds no secret. *Narrowed: the first takes `CAP_SYS_CHROOT` or user namespaces* | [console](../docs/operate/console.md#sql) | Ask for the size of a file outside | broken: `TestAQueryWithoutARootOfItsOwnLearnsOfNoOtherFile` |
 | 135 | The table lag that the metrics and the console show goes on rising when every compactor is dead | [operations](../docs/operate/alerts.md#metrics); [console](../docs/operate/console.md) | Stop the compactors, produce, and watch `tarn_table_lag_seconds` | held |
+| 136 | In a compacted topic an event goes early only for a later one of its key that has been read and verified, or as an old tombstone, and never before `min.compaction.lag.ms`. Its offset is a hole, and all other promises hold for the rest | [compaction](../docs/use/compaction.md) | `tarn load --workload compacted` | not yet tried from outside |
+| 137 | A tombstone outlasts the events that it deletes by `delete.retention.ms`, and no deleted key comes back. *A repair from files that a restore has kept can bring one back* | [compaction](../docs/use/compaction.md) | The same | not yet tried from outside |
+| 138 | Superseded events leave stream and table alike. By default the current files stay under three times the live data. *While one core for each 320 partitions keeps up, and beyond the last minute's events* | [compaction](../docs/use/compaction.md) | The same, with `--scale 1` | not yet tried from outside |
