@@ -44,23 +44,27 @@ func TestFranzGoGetsPastHoles(t *testing.T) {
 
 func TestOtherClientsGetPastHoles(t *testing.T) {
 	tier.Outside(t)
+	for name, client := range otherHoleClients(t) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			getPastHoles(t, client)
+		})
+	}
+}
+
+func otherHoleClients(t *testing.T) map[string]holeClient {
 	outside := func(command ...string) func(*testing.T, *harness.Cluster) *program {
 		return func(t *testing.T, c *harness.Cluster) *program {
 			return start(t, command, "consume", strings.Join(c.Info().Kafka, ","), topic)
 		}
 	}
-	for name, client := range map[string]holeClient{
+	return map[string]holeClient{
 		"java":         {start: outside(java(t, "programs/Client.java")...), commitsPosition: true},
 		"librdkafka":   {start: outside(installed(t, "bin/python"), "programs/with_librdkafka.py")},
 		"kafka-python": {start: outside(installed(t, "bin/python"), "programs/with_kafka_python.py"), commitsPosition: true},
 		"kafkajs":      {start: outside("node", "programs/with_kafkajs.js")},
 		"sarama":       {start: outside(installed(t, "bin/go-clients"), "sarama")},
 		"kafka-go":     {start: outside(installed(t, "bin/go-clients"), "kafka-go")},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			getPastHoles(t, client)
-		})
 	}
 }
 

@@ -156,7 +156,7 @@ type plan struct {
 func (m *Merger) Run(ctx context.Context) {
 	var work errgroup.Group
 	work.SetLimit(maxChains)
-	defer m.compactions.running.Wait()
+	defer func() { _ = m.compactions.running.Wait() }() // each reports its own failure
 	defer work.Wait()
 	chains := map[chainID]*chain{}
 	tick := time.NewTicker(m.passEvery())
