@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
@@ -38,7 +39,9 @@ func TestEnginesReadACompactedTable(t *testing.T) {
 	setClocks(0)
 	write(60, 150)
 	awaitSnapshot(t, c, "one compacted file", func(s *iceberg.Snapshot) bool { return s.Summary.Rows == 150 && s.Summary.AnyHour })
-	c.Run("topic", "alter", "orders", "--config", "cleanup.policy=delete")
+	altered, err := kadm.NewClient(c.Client()).AlterTopicConfigs(t.Context(), []kadm.AlterConfig{{Name: "cleanup.policy", Value: new("delete")}}, "orders")
+	harness.Must(t, err)
+	harness.Must(t, altered[0].Err)
 	write(150, 170)
 	awaitSnapshot(t, c, "a file of each spec", func(s *iceberg.Snapshot) bool { return s.Summary.Rows == 170 && s.Summary.Files > 1 })
 
@@ -55,5 +58,12 @@ func TestEnginesReadACompactedTable(t *testing.T) {
 		e := startEngine(t, c, name)
 		e.expect(replayed, "scan", "tables.orders")
 		e.expect(replayed, "scan", "live.orders")
+		if name != "DuckDB" && name != "Spark" {
+			continue
+		}
+		recent := "_kafka_commit_time > '" + time.Now().Add(-time.Hour).UTC().Format(time.RFC3339) + "'"
+		if rows := len(e.do("values", "tables.orders", "_kafka_offset", recent).Values); rows != 110 {
+			t.Errorf("%s finds %d rows where %s, want 110", name, rows, recent)
+		}
 	}
 }
