@@ -32,3 +32,4 @@ A search that overflows its map begins again with half the keys, so a pass whose
 - A broker kept a quiet lane's last entry, and a plan that was in use, without limit. It could serve a deleted value after the tombstone had gone. For compacted topics neither is now used beyond 10 s.
 - A repair rebuilds a file from older ones, which have the deleted values. It now leaves out rows for which a source has a later tombstone, and the chain is compacted again. That relies on the tombstone's object being swept no sooner than the value's, which the files that a restore keeps can break.
 - Counting each hole in a `hole.Counts` interned a value for each row. Writers now tally them. The gain was not measured by itself.
+- The checker first called every repeated event a violation. With damage, seed 114 of the simulation accepts a loss of producers' state, after which promise 78 allows that. It now makes the exception that the other checker does.

@@ -133,6 +133,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 			return nil, err
 		}
 	}
+	if compacted != nil {
+		compacted.MayForget = traffic.MayForget
+	}
 	var unhealed error
 	traffic.During = func(during context.Context) {
 		var watching sync.WaitGroup

@@ -71,6 +71,8 @@ type Config struct {
 	ReplayEvery time.Duration
 	// Patience is how long a healthy cluster may make no progress.
 	Patience time.Duration
+	// MayForget is as in verify.Config. Once it holds, a retry may be stored a second time.
+	MayForget func(topic string) bool
 	// Violate may be called from any goroutine.
 	Violate func(promise verify.Promise, format string, args ...any)
 }
@@ -119,6 +121,8 @@ func (r *Run) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 	return kgo.NewClient(append(options, kgo.SeedBrokers(r.Kafka...), kgo.ClientID("keyed"), kgo.AlwaysRetryEOF(), kgo.MetadataMinAge(retryEvery))...)
 }
 
+func (r *Run) mayRepeat() bool { return r.MayForget != nil && r.MayForget(r.Topic) }
+
 func millis(d time.Duration) *string { return new(strconv.FormatInt(d.Milliseconds(), 10)) }
 
 func (r *Run) create(ctx context.Context) error {
@@ -155,7 +159,7 @@ func (r *Run) send(ctx context.Context, key int, tombstone bool) {
 		case errors.Is(err, kgo.ErrClientClosed):
 		case err != nil:
 			r.Violate(verify.Recovers, "%s/%d: update %d was refused: %v", r.Topic, h.partition, number, err)
-		case !h.acknowledge(number, record.Offset):
+		case !h.acknowledge(number, record.Offset) && !r.mayRepeat():
 			r.Violate(verify.OneValue, "%s/%d: update %d was read at another offset than its %d", r.Topic, h.partition, number, record.Offset)
 		default:
 			r.acked.Add(1)

@@ -34,24 +34,26 @@ func (c *cursor) take(record *kgo.Record, now time.Duration) {
 	defer c.history.mu.Unlock()
 	number, ordered := numberOf(record), record.Offset >= c.offset
 	c.offset = record.Offset + 1
-	if number <= c.number || int(number) >= len(c.updates) || !ordered {
+	repeated := number <= c.number
+	if number == 0 || int(number) >= len(c.updates) || !ordered || repeated && !c.mayRepeat() {
 		c.violate(verify.Ordered, number, "comes after update %d, at offset %d", c.number, record.Offset)
 		return
 	}
-	for c.number++; c.number < number; c.number++ {
-		c.judgeMissing(c.number, now)
+	for missing := c.number + 1; missing < number; missing++ {
+		c.judgeMissing(missing, now)
 	}
+	c.number = max(c.number, number)
 
 	u := c.updates[number]
 	if sent := recordOf(c.partition, number, u.key, u.tombstone); !sameContent(record, sent) {
 		c.violate(verify.SameBytes, number, "was read as %q: %q", record.Key, record.Value)
 	}
-	if !c.place(number, record.Offset) {
+	if !c.place(number, record.Offset) && !c.mayRepeat() {
 		c.violate(verify.OneValue, number, "has offset %d, and was read at %d", u.offset, record.Offset)
 	}
 	c.gotAt[u.key] = max(now, 1)
 	c.events++
-	if u.next > 0 {
+	if u.next > 0 || repeated {
 		c.superseded++
 	}
 	if u.tombstone {
