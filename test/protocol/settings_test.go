@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"testing"
 	"time"
 
@@ -40,9 +41,11 @@ func sendNumbered(t *testing.T, broker *kgo.Broker, producerID int64, n int32, v
 	builder := record.NewBuilder(nil, 0)
 	builder.Add(&record.Record{Timestamp: 1000, Value: []byte(value)})
 	builder.Add(&record.Record{Timestamp: 90_000, Value: fmt.Append(nil, n)})
-	batch, err := record.Parse(builder.Finish(), 1<<20)
-	harness.Must(t, err)
-	batch.Producer, batch.Epoch, batch.Sequence = record.ProducerID(producerID), 0, 2*n
+	var batch kmsg.RecordBatch
+	harness.Must(t, batch.ReadFrom(builder.Finish()))
+	batch.ProducerID, batch.ProducerEpoch, batch.FirstSequence = producerID, 0, 2*n
+	const afterChecksum = 21
+	batch.CRC = int32(crc32.Checksum(batch.AppendTo(nil)[afterChecksum:], crc32.MakeTable(crc32.Castagnoli)))
 
 	metadata, err := (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new("stamped")}}}).RequestWith(patiently(t), broker)
 	harness.Must(t, err)

@@ -1,8 +1,8 @@
 package record
 
 import (
-	"bytes"
 	"errors"
+	"reflect"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -23,7 +23,8 @@ func TestStampingChangesOnlyTheTimestamps(t *testing.T) {
 		if err := errors.Join(err, batch.Stamp(now)); err != nil {
 			t.Fatal(err)
 		}
-		if !bytes.Equal(batch.AppendTo(nil), want.Finish()) {
+		built, err := Parse(want.Finish(), 1<<20)
+		if err != nil || !reflect.DeepEqual(batch, built) {
 			t.Fatal("it differs from a batch that was built with that time")
 		}
 	})
