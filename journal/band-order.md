@@ -28,6 +28,7 @@ Those three were argued, not built.
 | 2,400 | 10.7 | 8.5 | 4; 2.3 | 18 µs; 77 µs |
 
 So by itself this change takes 30,000 keys a second to 1,900, but 15.5 MB only to 12.3. The other 2.2 B are ends, counts, timestamps and the blocks' places.
+Every entry has all 320 ends, so one with few events is larger than a lane's was.
 Ten times the peak would be 123 MB a second, where the model that held had 23. **That thinning is not done.** Fingerprints should go first, into the block,
 but then a new sequencer must read segments before it can judge a retry, and the sweep must keep them for it.
 
@@ -48,8 +49,14 @@ checkpoint is two PUTs, where it was 32. Repair uses them for a spill that is ne
 A band begins one position after its longest lane, so every folded position keeps its meaning. Unfolded entries become spills, and the producers are carried, so the pause reads none.
 A band takes one PUT and one transaction, which deletes its lanes' keys. So what is left under `entry/` is what is still to do.
 
-In one run of `bench/upgrade`, at 20,000 partitions on four busy cores, the step took 4.8 s, and acknowledgements stopped for about 13 s. Earlier runs without it had 6 and 8 s.
-Copying the new spills took 18 s more, while nodes served.
+`bench/upgrade` ran twice, at 20,000 partitions on four cores of a busy machine. Runs from before this step had 6 and 8 s without acknowledgements.
+
+| The machine | The step | No acknowledgements | Copying the new spills, while nodes serve | Afterwards |
+|---|---|---|---|---|
+| Busy | 1.6 s | About 8 s | 16 s | Caught up in 4 s; tables lagged by 20 s at most |
+| Starved by other work | 4.8 s | About 13 s | 18 s | Fell ever further behind until the load ended |
+
+Both runs broke the promises of time for streams and tables, and no other.
 
 A needed entry that is damaged after the upgrade's backup stops the upgrade in its pause. Going on could give offsets out twice, and the remedy is a restore either way.
 

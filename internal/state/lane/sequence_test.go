@@ -254,6 +254,13 @@ func TestAnyBrokersGiveKafkasAnswersAcrossCheckpointsAndIdleness(t *testing.T) {
 			"write": write, "write again": write,
 			"restart":    func(t *rapid.T) { *broker(t) = r.load() },
 			"checkpoint": func(t *rapid.T) { r.checkpoint(*broker(t)) },
+			"turn cold and write": func(t *rapid.T) {
+				s := *broker(t)
+				r.keepBusy(s, 2*IdleAfter+time.Minute)
+				r.checkpoint(s)
+				*broker(t) = r.load()
+				write(t)
+			},
 			"carry": func(*rapid.T) {
 				r.writeOther(1)
 				r.stage(nil)
