@@ -72,6 +72,11 @@ Whoever reads a lane reads its band's entries, so quiet tables pay for busy neig
 **Tried and taken back: giving a topic of 320 partitions or more bands of its own.** In the planner's tests of the peak that made 65 bands for 63. With gaps between topics,
 287 lanes moved when a broker with 125 left. A large topic shares only its two end bands anyway, so lanes are given out as before.
 
+## A slower start
+
+On a store that takes 1.5 s a request, a compactor's first round was overdue 23 s after its start, where that had been within 15 s.
+The cause is probably the look at segments and claims with which a lone node now starts. That was not profiled.
+
 ## Dropping a band
 
 If a band lost its keys while it still had lanes to give out, it would begin again at position 1. A stalled sequencer, or a restore that finds an old claim, could then mix its two lives.

@@ -142,7 +142,10 @@ func TestCompactorThatStaysBehindStillMerges(t *testing.T) {
 		n := s.start("x", func(c *Config) { c.Registerer = metrics })
 		n.store.SetFaults(objstore.Faults{MinDelay: 1500 * time.Millisecond, MaxDelay: 1600 * time.Millisecond})
 		// With such a store, the checks at its start take a while.
-		for len(s.audit[orders.ID].files) == 0 {
+		for began := time.Now(); len(s.audit[orders.ID].files) == 0; {
+			if time.Since(began) >= 30*time.Second {
+				s.t.Fatal("the table has no file after 30 s")
+			}
 			s.flow(time.Second, orders)
 		}
 		for range 120 {
