@@ -200,3 +200,20 @@ func canonical(wire []byte, r *Record) bool {
 func tooLarge(maxBytes int) error {
 	return fmt.Errorf("%w: its records take more than %d bytes uncompressed", ErrTooLarge, maxBytes)
 }
+
+// AppendTo appends b as a producer would send it uncompressed, so that Parse
+// returns b again. If b's records have changed since they were checked, Parse
+// refuses the result.
+func (b *Batch) AppendTo(dst []byte) []byte {
+	start := len(dst)
+	dst = append(append(dst, make([]byte, HeaderBytes)...), b.Records...)
+	batch := dst[start:]
+	be.PutUint64(batch[atProducer:], uint64(b.Producer))
+	be.PutUint16(batch[atEpoch:], uint16(b.Epoch))
+	be.PutUint32(batch[atSequence:], uint32(b.Sequence))
+	seal(batch, int(b.Count), Offset(b.Count-1), b.BaseTimestamp, b.MaxTimestamp)
+	if !holds(batch, b.Digest) {
+		Built(batch).spoil()
+	}
+	return dst
+}
