@@ -19,6 +19,8 @@ figures are from when it was made, and it says where an option was only argued a
 |---|---|
 | [leaderless-lanes](leaderless-lanes.md) | Twenty partitions share one compare-and-swap in etcd, and no broker leads them |
 | [band-order](band-order.md) | Sixteen lanes share one commit order, and each sees every entry as its own. Checkpoints keep a key for each lane, and an upgrade reads no producers |
+| [writing-with-claims](writing-with-claims.md) | A writer gets its claims before the PUT, and a trickle buys fewer PUTs |
+| [copies-of-a-segment](copies-of-a-segment.md) | Each twin and hedge of a segment takes another name, and they stop when the link is full |
 | [model-check](model-check.md) | The write path's rules are checked in every state of a small band, and each is left out in turn |
 | [lease](lease.md) | An upload counts only within 5 s of a look for a restore, on the node's clock and on the store's |
 | [eras](eras.md) | After a possible put-back, any node that heard the catalog all along vouches for it, or else one commits the stored claims for all |
