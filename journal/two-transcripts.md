@@ -26,6 +26,17 @@ Only the last was built. The others' figures are worked out from 1,900 entries a
 - **Marks every 10 s,** not 2. A mark is nine requests, so that was $58 a month and is $12. Running nodes notice a bucket that was put back that much later.
 - **A large catalog's transcript begins with a backup in parts,** and not with one image of all values.
 
+## Measured
+
+`tarn up` with three brokers, one compactor and one topic, by the store's own counters. One run each.
+
+| | Requests a second | |
+|---|---|---|
+| Ten events a second, no consumer | 9.3 PUTs, 0.9 LISTs, 7.8 GETs | $140 a month in all. A group that commits without pause would add 2.5 PUTs, or $32 |
+| Idle, from 120 s on | 0.4 PUTs, 0.45 LISTs, 0.2 others | No image. The PUTs are the sweep's marks |
+
+In another idle minute, while the nodes were starved of CPU, there were 3.4 PUTs a second. We did not find out which.
+
 ## What stayed
 
 We expected to delete the quick replacing of a holder. But a group's progress is promised to be in the bucket within a second, also when the holder dies, and that takes a patience of 600 ms.

@@ -13,10 +13,11 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
+const band lane.Band = 3
+
 const (
-	band    lane.Band = 3
-	era               = 7
-	horizon           = 10
+	era     = 7
+	horizon = 10
 )
 
 // A bucket takes the segments of one band's history.
