@@ -311,8 +311,12 @@ func (c *Cluster) commitClaims(ctx context.Context, era Era, commit CommitFunc, 
 
 	// Nobody knows whether the claims were stored within a lease. A look after their listing shows as much.
 	look := sync.OnceValue(func() error { return c.lease.lookNow(ctx) })
+	turn := make(chan struct{}, 1) // waiting on look's own mutex would stop simulated time
 	err := c.eras.means()(ctx, era, func(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
-		if err := look(); err != nil {
+		turn <- struct{}{}
+		err := look()
+		<-turn
+		if err != nil {
 			return catalog.Result{}, err
 		}
 		return commit(ctx, oldest, txn)
