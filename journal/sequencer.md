@@ -61,3 +61,14 @@ That was not built: today the only code that changes a state is that which every
 
 With a checkpoint every 256 entries, as for a lane, the small offers took 10.9 µs, since each checkpoint writes megabytes. A large state now waits until its entries take a quarter as much.
 Claims still wait while a checkpoint's images are taken: some 30 ms of a core for such a band, spread over as many cores as there are.
+
+## What the simulation found
+
+`TestPromisesHoldThoughSequencersFailAndTheCatalogIsLost` ran on some 700 seeds. It found images that could not be read back, and a restore that skipped more offsets than a stranded claim had given out.
+Three failures are not explained. None repeats reliably, since a seed does not fix the order of goroutines.
+
+| Seed | After the restore |
+|---|---|
+| 390, in 1 run of 77 | No acknowledgement for 90 s |
+| 629, in 2 runs of 5 | A group never gets a partition's one event |
+| 658, in its one run | Holes that the test did not find a stranded claim for. A PUT may have landed between the restore and the test's look |
