@@ -65,10 +65,10 @@ Claims still wait while a checkpoint's images are taken: some 30 ms of a core fo
 ## What the simulation found
 
 `TestPromisesHoldThoughSequencersFailAndTheCatalogIsLost` ran on some 700 seeds. It found images that could not be read back, and a restore that skipped more offsets than a stranded claim had given out.
-Three failures are not explained. None repeats reliably, since a seed does not fix the order of goroutines.
+Three failures are left, and the first is not explained. None repeats reliably, since a seed does not fix the order of goroutines.
 
 | Seed | After the restore |
 |---|---|
 | 390, in 1 run of 77 | No acknowledgement for 90 s |
-| 629, in 2 runs of 5 | A group never gets a partition's one event |
+| 629, in about 1 run of 7 | A group seems stuck. A partition's one event had expired before it was read, and the load does not count the move past it as progress |
 | 658, in its one run | Holes that the test did not find a stranded claim for. A PUT may have landed between the restore and the test's look |

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
@@ -32,10 +33,11 @@ func (w *world) settle() {
 	if err != nil || report.Violations > 0 {
 		w.violate(sound, "%v %v", report.Found, err)
 	}
-	if !w.Holes && !w.AcceptLoss && len(w.stranded) == 0 && !report.Holes.IsZero() {
-		w.violate(sound, "nobody asked for holes, and there are %v", report.Holes)
-	}
 	for cause, n := range report.Holes.All() {
+		onlyStranded := cause == hole.LostCatalog && n <= int64(len(w.stranded))
+		if !w.Holes && !w.AcceptLoss && !onlyStranded && n > 0 {
+			w.violate(sound, "nobody asked for holes, and there are %v", report.Holes)
+		}
 		w.count("holes "+cause.String(), n)
 	}
 }
