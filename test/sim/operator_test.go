@@ -33,11 +33,12 @@ func (w *world) settle() {
 	if err != nil || report.Violations > 0 {
 		w.violate(sound, "%v %v", report.Found, err)
 	}
-	onlyCompacted := w.Compaction && report.Holes.Total() == report.Holes.Of(hole.Compacted)
-	if !w.Holes && !w.AcceptLoss && len(w.stranded) == 0 && !onlyCompacted && !report.Holes.IsZero() {
-		w.violate(sound, "nobody asked for holes, and there are %v", report.Holes)
-	}
 	for cause, n := range report.Holes.All() {
+		onlyStranded := cause == hole.LostCatalog && n <= int64(len(w.stranded))
+		compacted := cause == hole.Compacted && w.Compaction
+		if !w.Holes && !w.AcceptLoss && !onlyStranded && !compacted && n > 0 {
+			w.violate(sound, "nobody asked for holes, and there are %v", report.Holes)
+		}
 		w.count("holes "+cause.String(), n)
 	}
 }
