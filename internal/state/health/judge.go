@@ -82,7 +82,7 @@ const (
 	restlessConfirms = 6
 	plainSeverity    = 8
 	// With overloadedPlaces unsteady or avoided, the whole cluster is short of something. A node that is slow
-	// beside its well neighbours then has more work than they, which would do the same to the next node.
+	// by itself then probably has more work than others, which would do the same to the next node.
 	// However slow it is, it must be so for the longer, the more such places there are.
 	overloadedPlaces = 8
 
@@ -281,20 +281,19 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	return next
 }
 
-// machineIsSlow reports whether most nodes of a slow node's machine are slow.
+// machineIsSlow reports whether a node's neighbours bear it out: most nodes of its machine are slow, and at least two.
 func machineIsSlow(of Node, nodes []Node, slow map[string]Finding) bool {
-	majority := 0
+	all, slowOnes := 0, 0
 	for _, node := range nodes {
-		_, isSlow := slow[node.Name]
-		switch {
-		case node.Machine != of.Machine:
-		case isSlow:
-			majority++
-		default:
-			majority--
+		if of.Machine == "" || node.Machine != of.Machine {
+			continue
+		}
+		all++
+		if _, isSlow := slow[node.Name]; isSlow {
+			slowOnes++
 		}
 	}
-	return of.Machine == "" || majority > 0
+	return slowOnes >= 2 && 2*slowOnes > all
 }
 
 // confirmTime returns how long a finding must last, given in how many places nodes are unsteady and avoided.

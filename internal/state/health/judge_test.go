@@ -321,28 +321,42 @@ func TestAVerdictOutlastsAnAbsenceAndAChangeOfJudge(t *testing.T) {
 
 func TestDelaysThatComeAndGoEverywhereMoveNothingButASickMachineIsStillAvoided(t *testing.T) {
 	f := newFleet(1)
-	// Every two seconds ten brokers are slow for a look, and five more for the whole two seconds.
-	restless := func(d time.Duration, sick map[int]bool) {
-		for end := f.now.Add(d); f.now.Before(end); {
-			some := slices.DeleteFunc(f.random.Perm(fleetSize), func(i int) bool { return sick[i] })
-			for _, i := range some[:15] {
-				f.conditions[i].toStore = 300 * ms
-			}
-			f.run(look)
-			for _, i := range some[:10] {
-				f.conditions[i].toStore = 0
-			}
-			f.run(3 * look)
-			for _, i := range some[10:15] {
-				f.conditions[i].toStore = 0
-			}
-		}
-	}
-	restless(2*time.Minute, nil)
+	f.restless(2*time.Minute, nil)
 	if f.moves != 0 {
 		t.Errorf("%d moves", f.moves)
 	}
 	sick := f.afflict(1, condition{toStore: 300 * ms})
-	restless(8*time.Second, sick)
+	f.restless(8*time.Second, sick)
 	f.wantAvoided(t, sick)
+}
+
+// restless runs the fleet for a while. Every two seconds ten brokers are slow for a look, and five more for the whole two seconds.
+func (f *fleet) restless(d time.Duration, sick map[int]bool) {
+	for end := f.now.Add(d); f.now.Before(end); {
+		some := slices.DeleteFunc(f.random.Perm(fleetSize), func(i int) bool { return sick[i] })
+		for _, i := range some[:15] {
+			f.conditions[i].toStore = 300 * ms
+		}
+		f.run(look)
+		for _, i := range some[:10] {
+			f.conditions[i].toStore = 0
+		}
+		f.run(3 * look)
+		for _, i := range some[10:15] {
+			f.conditions[i].toStore = 0
+		}
+	}
+}
+
+func TestAnOverloadedClustersHotSpotIsAvoidedOnlyIfItLasts(t *testing.T) {
+	f := newFleet(1)
+	f.restless(30*time.Second, nil)
+	hot := map[int]bool{17: true}
+	f.conditions[17].toStore = 3 * time.Second
+	f.restless(10*time.Second, hot)
+	if f.moves != 0 {
+		t.Errorf("%d moves", f.moves)
+	}
+	f.restless(time.Minute, hot)
+	f.wantAvoided(t, hot)
 }
