@@ -40,3 +40,9 @@ a p50 of 132 ms, a p99 of 339 ms and a p99.9 of 459 ms, at 1.096 requests a call
 - We first allowed two hedges, and expected a third to be waste. The storm's p99.9 says otherwise.
 - The threshold was first exactly the quantile. Against a store that always takes the same time, every request then tied with its
   own threshold, was hedged, and used up the budget, so the one request that did hang waited 8 s. It now has a millisecond of slack.
+
+## Large calls pay in bytes
+
+Hedges were bounded by their number, so a broker's many small calls paid for hedging its few large ones. On a narrow link those are slow because of their size, and each got three hedges: 63% of all bytes in the fleet, and 152% in `TestHedgesAddFewBytesOnANarrowLink`.
+A background call of 256 KiB or more now also needs bytes, of which a success earns a tenth. The test gives 10%, and 100 brokers on narrow links 10.9%. Earning 15%, as for requests, gave just over the 15% that is allowed.
+Segments and the tail's GETs are left out, since events wait for them.

@@ -28,3 +28,9 @@ Planning in bands only was not built. A small cluster has one or two bands, and 
 Only the brokers' reports tell whether clients name zones. So every band starts with the whole cluster's writer, and if that gets none of its events, the planner moves 8% of the bands at a time to a writer that does.
 It does so only in calm, since such a sequencer costs no more than one round trip for one more zone. In the test no zone has over 40% of the bands, and no machine over five.
 A broker that is on trial after being slow keeps its lanes, and sequences none of them.
+
+## Tried, and not taken: one writer on each machine at first
+
+A machine's brokers share its cores and its link, so a cold cluster could start with 42 writers and not 174. [The patch](routing-by-band-one-writer-a-machine.patch) does that.
+On [the fleet on one machine](fleet-on-one-machine.md), at 150,000 events/s, it first did no better: a p50 of 0.8 to 3.5 s in the first 16 s, against 1.1 to 1.9. The planner packed the topics anew from the third second on, and at each step 600 producers fetched their metadata.
+With that packing switched off, the p50 was 0.7 to 1.1 s. That is one run each, on a shared machine. It was still late, and brokers whose limits are their own, as in containers, would meet a cold peak with a fourth of the writers.
