@@ -34,6 +34,8 @@ In virtual time, of 240 nodes that start at once one rolls forward, and one agai
 - Reads wait too. Otherwise a consumer would be told that an offset which it has read is out of range.
 - With an outside etcd, an outage of over 2 s for all nodes costs a second for the question, a listing of `log/`, and a GET for each segment above the horizon.
   Without a compactor the horizon stands still, so that is every segment.
+- There a stall of etcd, or of all nodes at once, looks the same. A test on overloaded cores pauses the catalog to copy its disk. That began a new era in 9 of 12 runs
+  with an outside etcd, and in none of 48 with the bundled catalog.
 - Rolling forward needs listings. A catalog that restarts while a store node hangs stays out of use until that is back, as it did before.
 - A catalog that takes no writes cannot end an era. After 5 s its nodes serve all but events, since only they can make room in it.
 - A put-back that claims can mend is no longer reported. What else it lost, such as half a second of consumers' progress, had not been confirmed to survive it.
@@ -45,4 +47,5 @@ In virtual time, of 240 nodes that start at once one rolls forward, and one agai
 - That a claim of a later era proves a put-back. A slow node sees those whenever another has finished first. It seals only if the era has still not moved on.
 - That a paused node knows nothing from after its pause. Its watch's messages wait in its socket. One that had heard of a later generation could write nothing,
   not even to end the era, and waited for ever. It now stops, and starts afresh.
+- That a node which finds a proof gets to write the seal. Its other work saw the proof first, and cancelled that write. The node asked for a restore, which found the catalog healthy.
 - That a band with claims and no entries has lost them. Its topics may have been deleted.

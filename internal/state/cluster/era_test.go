@@ -282,6 +282,24 @@ func TestACatalogThatLacksProvenEntriesIsSealed(t *testing.T) {
 	})
 }
 
+// Whoever sees that the node is void stops it, and with it the call that has found the proof.
+func TestTheSealIsWrittenEvenIfItsCallerGivesUp(t *testing.T) {
+	forEachFleet(t, func(t *testing.T, f *fleet) {
+		m := f.start(1)
+		succeeded(BeginEpoch(t.Context(), f.store, succeeded(ReadClaim(t.Context(), f.store))))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		m.client.before.Store(new(func(catalog.Txn) error {
+			cancel()
+			return nil
+		}))
+		err := m.Verify(ctx)
+		if seal := succeeded(catalog.Get(t.Context(), f.address, SealKey)); string(seal.Value) != SealLost {
+			t.Errorf("the catalog is not sealed, after %v", err)
+		}
+	})
+}
+
 // A paused node finds the later generation in its socket, so no read or commit has told it of a later revision.
 func TestANodeThatHasWatchedALaterGenerationStops(t *testing.T) {
 	forEachFleet(t, func(t *testing.T, f *fleet) {

@@ -134,6 +134,8 @@ func (c *Cluster) abandon(ctx context.Context, proof error) error {
 
 // seal marks the catalog as having lost writes, if it is the one that c joined.
 func (c *Cluster) seal(ctx context.Context) error {
+	// The node is void by now, and so may be stopping. The catalog bounds the wait.
+	ctx = context.WithoutCancel(ctx)
 	_, err := c.catalog.Commit(ctx, catalog.Txn{
 		If:   []catalog.Cond{c.stored.Load().holds()},
 		Then: []catalog.Op{catalog.Put(SealKey, []byte(SealLost))},
