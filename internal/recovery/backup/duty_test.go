@@ -210,3 +210,29 @@ func BenchmarkASecondOfThePeaksEntries(b *testing.B) {
 		must(n.copyEntries(s.ctx, 0))
 	}
 }
+
+func TestEntriesAreCopiedWhateverBecomesOfTheHolder(t *testing.T) {
+	for name, harm := range map[string]func(*node){
+		"it is cut off":   func(n *node) { n.catalog.CutOff(true) },
+		"its store fails": func(n *node) { n.store.SetFaults(objstore.Faults{FailBefore: 1}) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			compactor, broker := s.node(true), s.node(false)
+			for _, n := range []*node{compactor, broker} {
+				s.run(n)
+				time.Sleep(time.Second)
+			}
+			harm(compactor)
+			var heads []lane.Position
+			for second := range 120 {
+				s.append(broker.member, 0)
+				heads = append(heads, s.heads[0])
+				time.Sleep(time.Second)
+				if old := second - int((entriesPatience+slowEntriesEvery)/time.Second); old >= 0 && s.recorded(0) < heads[old] {
+					t.Fatalf("%s: after %d s the bucket has %d entries, and after %d s there were %d", name, second, s.recorded(0), old, heads[old])
+				}
+			}
+		})
+	}
+}

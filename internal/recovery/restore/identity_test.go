@@ -159,26 +159,30 @@ func TestNothingIsAcknowledgedThatARestoreHasMissed(t *testing.T) {
 
 // No compactor runs, and the copy is put back as soon as the event is acknowledged.
 func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cat, store := catalog.NewMemory(), objstore.NewMemory()
-		b := startBroker(t, cat, store, 1)
-		orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
-		time.Sleep(10 * time.Second)
-		old := catalogtest.Copy(t, cat)
-		value, answer := b.produce(orders, 0, 7, 0)
-		b.catalog.CutOff(true)
-		b.holdTranscript()
+	for _, nodeComesFirst := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			cat, store := catalog.NewMemory(), objstore.NewMemory()
+			b := startBroker(t, cat, store, 1)
+			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+			time.Sleep(10 * time.Second)
+			old := catalogtest.Copy(t, cat)
+			value, answer := b.produce(orders, 0, 7, 0)
+			b.catalog.CutOff(true)
+			b.holdTranscript()
 
-		member := must(cluster.Join(t.Context(), old, store))
-		if _, err := backup.Open(t.Context(), backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}); !errors.Is(err, cluster.ErrMismatch) {
-			t.Fatalf("the old catalog passes: %v", err)
-		}
-		must(Run(t.Context(), Config{Catalog: old, Store: store, Logger: quiet}))
-		after := consume(t, old, store)
-		if lost := after.lost(t, map[place]string{{"orders", 0, must(answer.Offset, answer.Err)}: value}); len(lost) > 0 {
-			t.Error(lost)
-		}
-	})
+			if nodeComesFirst {
+				member := must(cluster.Join(t.Context(), old, store))
+				if _, err := backup.Open(t.Context(), backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}); !errors.Is(err, cluster.ErrMismatch) {
+					t.Fatalf("the old catalog passes: %v", err)
+				}
+			}
+			must(Run(t.Context(), Config{Catalog: old, Store: store, Logger: quiet}))
+			after := consume(t, old, store)
+			if lost := after.lost(t, map[place]string{{"orders", 0, must(answer.Offset, answer.Err)}: value}); len(lost) > 0 {
+				t.Error(lost)
+			}
+		})
+	}
 }
 
 // The batches are stored, but the catalog is lost before their producer hears of it.

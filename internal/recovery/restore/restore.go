@@ -46,7 +46,7 @@ const (
 	maxBuilds = 4
 )
 
-// Errors with which a restore refuses to begin. It has changed nothing.
+// Errors with which a restore refuses to begin. It has changed nothing that a starting node would not.
 var (
 	ErrHealthy      = errors.New("this catalog is the bucket's own and has lost nothing; there is nothing to restore")
 	ErrNotEmpty     = errors.New("this catalog holds no cluster, but has keys where a cluster would keep its own; check --catalog and --catalog-prefix")
@@ -257,6 +257,9 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 		return nil, "", fmt.Errorf("the bucket belongs to cluster %s, but the catalog to %s", claim.ID, id.ID)
 	}
 	member, err := backup.VisitAnyLevel(ctx, cfg.Catalog, cfg.Store)
+	if err == nil && !member.ReadOnly() {
+		err = checkClaims(ctx, cfg, member)
+	}
 	switch {
 	case err == nil && member.ReadOnly():
 		waiting, err = member.Account(ctx)
@@ -282,11 +285,26 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 	return []*backup.Image{im}, "", err
 }
 
+// checkClaims does what a node would as it starts, since a catalog may have been put back to after the last image.
+// If that lacks more than rolling forward can give it, the error is a cluster.ErrMismatch.
+func checkClaims(ctx context.Context, cfg Config, member *cluster.Cluster) error {
+	progress, err := cluster.ReadProgress(ctx, cfg.Catalog)
+	if err != nil || progress.IsOlder() || progress.Upgrade.Stage == cluster.Paused {
+		return err
+	}
+	return backup.CatchUp(ctx, member, cfg.Store, cfg.Logger)
+}
+
 // awaitQuiet guards against a restore that was given the wrong, empty catalog.
 // That would stop a healthy cluster, and lose its tail. So would a healthy catalog
 // with the wrong bucket, such as a copy on which a restore was rehearsed.
-func awaitQuiet(ctx context.Context, cfg Config, before cluster.Claim) error {
+func awaitQuiet(ctx context.Context, cfg Config, examined cluster.Claim) error {
 	cfg.Logger.Info("making sure that no catalog is using the bucket", "for", cfg.Quiet)
+	// Examining the catalog can take seconds, in which a mark of its last moments may have landed.
+	before, err := cluster.ReadClaim(ctx, cfg.Store)
+	if err != nil {
+		return err
+	}
 	images, err := sizes(ctx, cfg.Store, backup.Folder)
 	if err != nil {
 		return err
@@ -319,7 +337,7 @@ func awaitQuiet(ctx context.Context, cfg Config, before cluster.Claim) error {
 	for name := range images {
 		delete(added, backup.ImageOf(name))
 	}
-	if after != before || len(added) > lateImages {
+	if after != before || after.Identity != examined.Identity || len(added) > lateImages {
 		return ErrInUse
 	}
 	return nil

@@ -254,13 +254,11 @@ func TestTwoThousandTablesCostOneObjectAndAreRestored(t *testing.T) {
 		w.fold(changed...)
 		before := w.Store.Objects(backup.Folder)
 		w.Must(w.recorder.Record(w.ctx))
-		stored := slices.DeleteFunc(w.Store.Objects(backup.Folder), func(o objstore.Object) bool {
-			return slices.Contains(before, o) || strings.HasSuffix(o.Name, ".entries")
-		})
-		if len(stored) != 1 {
+		stored := slices.DeleteFunc(w.Store.Objects(backup.Folder), func(o objstore.Object) bool { return slices.Contains(before, o) })
+		if len(stored) != imagesPerRecord {
 			t.Fatalf("%d objects", len(stored))
 		}
-		t.Logf("a root for %d commits has %d bytes", len(changed), stored[0].Size)
+		t.Logf("a root for %d commits has %d bytes", len(changed), stored[len(stored)-1].Size)
 	}
 	w.restore()
 	w.wantEvents(topics[0], 2)
