@@ -27,6 +27,12 @@ Runs with 60,000 events/s, in one zone and with a flush of 50 ms shared their co
 - **An offer that has been sent is never "not written".** So a failed upload is now a timeout, and a producer without idempotence that retries it may store it twice.
 - **Order without sequence numbers** was kept by losing a race. Now the claim says that another writer is ahead, and the writer reads the routing before the claim may be stored. A lane's only writer reads nothing.
 
+## Twins at a cold start
+
+In the first 70 s of the peak on separate machines, 177 brokers wrote. Each had an allowance of under three PUTs a second, so none sent twins, and an upload's p99 was 390 ms.
+A busy broker now has 3,000 spare twins, which last ten minutes and come back within a day. That is at most 45 cents a month for each. In virtual time twins take a PUT's p99 from 310 to 171 ms.
+The gain at the peak has not been measured. Flushing every 100 ms as well would make 3,500 PUTs a second, which is S3's limit for a prefix.
+
 ## The bill of a trickle
 
 The cluster's allowance was 40 PUTs a second whatever its traffic, and ten events a second cost $520 a month. It is now one PUT for five batches, from 5 to 40 a second. A broker can save 200, so bursts and rare events

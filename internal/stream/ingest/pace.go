@@ -17,6 +17,11 @@ const (
 	// DefaultPutsPerGiB gives a broker with 60,000 events/s ten twinned flushes a second.
 	DefaultPutsPerGiB = 512
 
+	// New topics start on many writers, none of which can afford twins until the routing has narrowed. So a
+	// broker whose bytes earn busyPuts a second has spareTwins besides: ten minutes of them, and as many again each day.
+	busyPuts   = 1
+	spareTwins = 3000
+
 	// rateMemory is how long a change of traffic takes to show.
 	rateMemory = time.Second
 
@@ -49,13 +54,14 @@ type pace struct {
 	bytesPerSecond   float64
 	batchesPerSecond float64
 	saved            float64       // PUTs
+	spare            float64       // twins
 	answered         time.Time     // when producers last were
 	last             time.Time     // when the last flush was cut
 	interval         time.Duration // that pays for the last flush
 }
 
 func newPace(cfg *Config) pace {
-	return pace{shortest: cfg.MinFlushAfter, longest: cfg.FlushAfter, putsPerGiB: float64(cfg.PutsPerGiB), medianPut: usualPut, saved: maxSavedPuts}
+	return pace{shortest: cfg.MinFlushAfter, longest: cfg.FlushAfter, putsPerGiB: float64(cfg.PutsPerGiB), medianPut: usualPut, saved: maxSavedPuts, spare: spareTwins}
 }
 
 // flushed is what a pace is told of a flush.
@@ -77,15 +83,21 @@ func (p *pace) flushed(f flushed) (twins bool) {
 
 	writers := float64(max(f.writers, 1))
 	share := min(max(putsPerBatch*p.batchesPerSecond, leastClusterPuts/writers), mostClusterPuts/writers)
-	allowance := share + p.putsPerGiB*p.bytesPerSecond/(1<<30)
+	earned := p.putsPerGiB * p.bytesPerSecond / (1 << 30)
+	allowance := share + earned
+	p.spare = min(p.spare+spareTwins*elapsed.Hours()/24, spareTwins)
 	p.saved = min(p.saved+allowance*elapsed.Seconds(), maxSavedPuts)
 
 	// A twin shortens the slowest waits more than a second flush does, so it is bought first.
 	// Half of the savings are left for flushes at once.
 	steady := allowance*p.longest.Seconds() >= 2
 	affordable := steady || p.saved > maxSavedPuts/2
+	spared := !affordable && earned >= busyPuts && p.spare >= 1
 	// To an overloaded broker, a twin costs the room of as many events again.
-	twins = affordable && p.medianPut >= fastPut && !f.overloaded
+	twins = (affordable || spared) && p.medianPut >= fastPut && !f.overloaded
+	if twins && spared {
+		p.spare -= float64(f.segments)
+	}
 	puts := float64(f.segments)
 	if twins {
 		puts *= 2

@@ -119,6 +119,18 @@ func TestPutsFollowTheTrafficAndTheStore(t *testing.T) {
 				orders := b.create("orders", 1)
 				bytes := int(float64(c.events) * eventBytes / 100)
 				b.trickle(orders, bytes, 15*time.Second, func(error, time.Duration) {})
+				if c.twinned == 0 && c.latency >= 100*ms {
+					// Such a writer has spare twins for its first ten minutes.
+					store.change(0)
+					for range 10 * 60 * 5 {
+						b.submit(sized(orders, 20*bytes))
+						time.Sleep(200 * ms)
+					}
+					if segments, twins := store.change(0); twins < segments*9/10 {
+						t.Errorf("at first %d of %d segments were twinned", twins, segments)
+					}
+					b.trickle(orders, bytes, 15*time.Second, func(error, time.Duration) {})
+				}
 				store.change(0)
 				b.trickle(orders, bytes, 10*time.Second, func(error, time.Duration) {})
 				segments, twins := store.change(0)
