@@ -122,10 +122,7 @@ func TestPutsFollowTheTrafficAndTheStore(t *testing.T) {
 				if c.twinned == 0 && c.latency >= 100*ms {
 					// Such a writer has spare twins for its first ten minutes.
 					store.change(0)
-					for range 10 * 60 * 5 {
-						b.submit(sized(orders, 20*bytes))
-						time.Sleep(200 * ms)
-					}
+					b.trickle(orders, bytes, 10*time.Minute, func(error, time.Duration) {})
 					if segments, twins := store.change(0); twins < segments*9/10 {
 						t.Errorf("at first %d of %d segments were twinned", twins, segments)
 					}
