@@ -38,15 +38,12 @@ func trimAnnsFirstBatches(r *rig) (*topic.Topic, *lane.Checkpoint) {
 	return orders, checkpoint
 }
 
-// loseTrimmedEntries wipes those of a topic's band. Their object holds the producers too.
+// loseTrimmedEntries deletes those of a topic's band.
 func (r *rig) loseTrimmedEntries(of *topic.Topic) {
 	ctx := r.t.Context()
 	id, _ := of.Place(0)
 	trail := must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(ctx, id)).Trail()
-	object := must(r.store.Get(ctx, trail.Object, objstore.Whole))
-	clear(object[trail.Range.Offset:][:trail.Range.Length])
 	must(0, r.store.Delete(ctx, trail.Object))
-	must(0, r.store.Put(ctx, trail.Object, object))
 }
 
 func TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead(t *testing.T) {
@@ -57,7 +54,7 @@ func TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead(t *testing.T) {
 
 		b := r.start(2, nil)
 		b.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
-			if c.Name == checkpoint.Trimmed && c.Range == checkpoint.TrimmedRange {
+			if c.Name == checkpoint.Trimmed {
 				return objstore.ErrInjected
 			}
 			return do()
