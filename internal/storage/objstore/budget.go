@@ -99,8 +99,11 @@ func (r *retryBudget) note(why reason, answered bool) {
 }
 
 const (
-	// bulkBytes is the size from which a background call may be slow for want of bandwidth.
-	bulkBytes = 256 << 10
+	// A background call is bulk from bulkBytes, and from bulkMeans times the mean of the last sizeMemory calls.
+	// For smaller ones the count of hedges bounds their bytes too.
+	bulkBytes  = 256 << 10
+	bulkMeans  = 3
+	sizeMemory = 64
 	// bulkEarned is the most of its bytes that a success earns. It is twice what lost hedges cost on a healthy store.
 	bulkEarned = 0.1
 	// A node may hedge firstBulkBytes of those before it has earned any, and save up maxSavedBytes.
@@ -113,6 +116,15 @@ const (
 type byteBudget struct {
 	mu    sync.Mutex
 	saved float64
+	mean  float64
+}
+
+// noteCall takes in the size of a call that begins, and reports whether that is bulk.
+func (b *byteBudget) noteCall(bytes int64) (bulk bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.mean += (float64(bytes) - b.mean) / sizeMemory
+	return bytes >= bulkBytes && float64(bytes) >= bulkMeans*b.mean
 }
 
 func (b *byteBudget) earn(bytes float64) {

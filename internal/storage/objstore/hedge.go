@@ -199,7 +199,8 @@ func race[T any](ctx context.Context, h *hedger, op Op, size int64, send func(co
 	}
 	asked := time.Now()
 	defer func() { h.metrics.called(op, time.Since(asked), err) }()
-	c := &call{class: classOf(op, size), bytes: size, bulk: size >= bulkBytes && priorityOf(ctx) == background, began: asked}
+	large := h.bulkHedges.noteCall(size)
+	c := &call{class: classOf(op, size), bytes: size, bulk: large && priorityOf(ctx) == background, began: asked}
 
 	switch priority := priorityOf(ctx); {
 	case priority != background:
