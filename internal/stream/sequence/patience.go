@@ -15,10 +15,11 @@ const (
 	patientUploads = 3
 
 	// A writer that has caused a cut is on probation. That lasts twice as long each time,
-	// until it has caused none for forgiveAfter.
-	minProbation = 5 * time.Second
+	// until it has caused none for forgiveAfter. Both are short, since the store makes every
+	// writer slow now and then: see journal/peak-on-claims.md.
+	minProbation = time.Second
 	maxProbation = time.Minute
-	forgiveAfter = 2 * time.Minute
+	forgiveAfter = 10 * time.Second
 )
 
 // A usualTime is a moving average that one outlier moves little.
