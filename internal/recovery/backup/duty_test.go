@@ -107,24 +107,35 @@ func TestATrickleOfEventsCostsFewRequests(t *testing.T) {
 }
 
 func TestNoChangeIsConfirmedOnceARestoreHasBegun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		n := s.node(false)
-		must(0, n.Record(s.ctx))
-		changed := s.change(n.member)
-		n.store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
-			if strings.HasSuffix(call.Name, transcriptKind) {
-				must(0, must(cluster.BeginEpoch(ctx, s.store, must(cluster.ReadClaim(ctx, s.store)))).AwaitLeases(ctx))
-			}
-			return do()
-		})
-		if err := n.Record(s.ctx); !errors.Is(err, cluster.ErrMismatch) {
-			t.Errorf("the node goes on: %v", err)
-		}
-		if stored := must(decodeCursor(must(catalog.Get(s.ctx, s.catalog, cursorKey)).Value)); stored.through >= changed {
-			t.Error("the cursor vouches for an image that the restore may have missed")
-		}
+	t.Run("outside etcd", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) { recordBesideARestore(t, newScene(t)) })
 	})
+	// A long silence does not make a node doubt this one, so only the lease can stop it.
+	t.Run("bundled catalog", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			must(s.catalog.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(cluster.IncarnationKey, []byte("first"))}}))
+			recordBesideARestore(t, s)
+		})
+	})
+}
+
+func recordBesideARestore(t *testing.T, s *scene) {
+	n := s.node(false)
+	must(0, n.Record(s.ctx))
+	changed := s.change(n.member)
+	n.store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
+		if strings.HasSuffix(call.Name, transcriptKind) {
+			must(0, must(cluster.BeginEpoch(ctx, s.store, must(cluster.ReadClaim(ctx, s.store)))).AwaitLeases(ctx))
+		}
+		return do()
+	})
+	if err := n.Record(s.ctx); !errors.Is(err, cluster.ErrMismatch) {
+		t.Errorf("the node goes on: %v", err)
+	}
+	if stored := must(decodeCursor(must(catalog.Get(s.ctx, s.catalog, cursorKey)).Value)); stored.through >= changed {
+		t.Error("the cursor vouches for an image that the restore may have missed")
+	}
 }
 
 // manyProducers returns batches that make an entry of about eleven bytes for each.
