@@ -22,3 +22,12 @@ Over nine drains and nine joins, 401 of 42,200 events failed and none was out of
 A client that cannot leave, behind a load balancer, is served again after five seconds of refusals. With `acks=0` nothing is refused, since that would lose events unheard.
 
 **A wrong guess.** The first rule asked only whether the lane is elsewhere now. A lane can go and come back while one slow upload is under way, so the router also remembers when each returned.
+
+## A new sequencer contested a writer's own entries
+
+In the simulated surge, 32 of 79 runs held an event for 1.2 to 2.1 s. Lanes had moved, and their band's sequencer changed a second later.
+The new one cannot tell who wrote the trimmed entries, so it contested every slot, and the old broker refused batches that nobody had overtaken.
+The producer then waited until it might ask for metadata. The first guess, that the handover itself was slow, was wrong.
+
+A writer now takes each committed claim that was not contested as proof that nobody else has written up to its revision.
+With that alone, 100 runs held no event for over 0.76 s. A lane whose last batch is older than the band's oldest entry can still get one needless refusal.

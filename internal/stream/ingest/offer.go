@@ -302,6 +302,7 @@ func (s *sequencers) takeResult(r *sequence.Result) {
 	default:
 		o.committed = claim
 		o.result = r
+		o.clearUncontested()
 	}
 	// The result may be from an earlier sequencer. The present one must not wait for this offer.
 	if o.resent && r.Err != nil {

@@ -45,7 +45,7 @@ type laneOrder struct {
 	// Nothing that others wrote up to cleared is a successor of a batch that follows routing.
 	routing Routing
 	cleared catalog.Revision
-	// began is the same for any other routing. It is from before the Writer's first batch was sent.
+	// began is the same for any other routing. At first it is from before the Writer's first batch was sent.
 	began catalog.Revision
 
 	othersFound [lane.Slots]time.Time // when another broker's write was last found
@@ -126,6 +126,24 @@ func (s *sequencers) review(o *offer, c *sequence.Claim) {
 	}
 	s.sendReport(o)
 	nudge(o.upload.news)
+}
+
+// clearUncontested notes the lanes to which no other broker has written, as o's committed claim proves.
+// A later sequencer cannot tell who wrote the entries that are trimmed, and would contest them.
+func (o *offer) clearUncontested() {
+	c := o.committed
+	for i := range o.request.Blocks {
+		offered, order := &o.request.Blocks[i], &o.blocks[i].lane.order
+		if offered.Guarded == 0 || c.Contested != nil && c.Contested[i] != 0 {
+			continue
+		}
+		if order.began >= offered.Cleared {
+			order.began = max(order.began, c.Revision)
+		}
+		if order.cleared >= offered.Cleared {
+			order.cleared = max(order.cleared, c.Revision)
+		}
+	}
 }
 
 // syncUntil reads a routing, unless done is closed first.

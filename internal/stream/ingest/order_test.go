@@ -102,6 +102,27 @@ func TestARestartedBrokerRefusesABatchWhoseSuccessorsEntryIsTrimmed(t *testing.T
 	})
 }
 
+func TestANewSequencerDoesNotTakeAWritersOwnTrimmedEntriesForAnothers(t *testing.T) {
+	twoBrokers(t, func(t *testing.T, r *rig, a, b *broker, orders *topic.Topic) {
+		id, _ := orders.Place(0)
+		routing := &lateRouting{moved: true}
+		expect(t, a.produce(unsequenced(orders, 0, nil)), 0, nil)
+		writer := r.start(3, nil)
+		const events = 20
+		for number := int32(1); number < events; number++ {
+			time.Sleep(time.Second / 2)
+			expect(t, writer.produce(unsequenced(orders, number, routing)), record.Offset(number), nil)
+		}
+		stored := must(lane.Log{Catalog: r.catalog}.ReadBand(t.Context(), id.Band()))
+		if stored.Entries[0].Position == 1 || stored.Newest().Broker == 3 {
+			t.Fatal("no other sequencer has trimmed the band")
+		}
+		a.stop()
+		b.stop()
+		expect(t, writer.produce(unsequenced(orders, events, routing)), events, nil)
+	})
+}
+
 // produceSentAfter is produce for a batch that may have been on its way since a moment.
 func (b *broker) produceSentAfter(sent time.Time, batch ingest.Batch) ingest.Batch {
 	done := make(chan struct{})

@@ -191,6 +191,8 @@ func (t *tenure) claim(o *offer, nowMs int64, unapproving bool) error {
 	contested := t.contested(o)
 	if !unapproving {
 		claim.Contested = contested
+	} else if contested != nil {
+		claim.Revision = 0
 	}
 
 	tentative := lane.NewTentative()

@@ -165,7 +165,7 @@ type Block struct {
 	Guarded lane.SlotSet
 	// Cleared says that nothing which was committed up to this revision is such a batch's successor.
 	// At first it is one from before the writer began. It rises to a Claim's Revision if the routing,
-	// read after that Claim came, says that the lane has not left.
+	// read after that Claim came, says that the lane has not left, or if the block was committed uncontested.
 	Cleared catalog.Revision
 }
 
@@ -183,7 +183,8 @@ type Claim struct {
 	// Contested is nil, or has for each block the Guarded slots to which another writer has added
 	// events ahead of this claim, tentatively or after Cleared. Some block then has one.
 	Contested []lane.SlotSet
-	// Revision is one that the catalog had reached when the claim was made.
+	// Revision is one that the catalog had reached when the claim was made. It is zero
+	// if the sequencer has settled a contest by itself, and left it out of Contested.
 	Revision catalog.Revision
 }
 
