@@ -81,3 +81,9 @@ The cause is probably the look at segments and claims with which a lone node now
 
 If a band lost its keys while it still had lanes to give out, it would begin again at position 1. A stalled sequencer, or a restore that finds an old claim, could then mix its two lives.
 So entries go only when all sixteen lanes are dead. When the last band has no topic left, the sweep first gives up its free lanes.
+
+## Spills are read jointly
+
+Every checkpoint of a band gives each of its lanes a spill, and each was read with a request of its own. On moto, with no compactor and a checkpoint every
+eight entries, union reads timed out in two of three runs on a saturated machine. A band's spills now lie side by side, and one call reads neighbours with one request.
+In one run each, the GETs of `checkpoints/` fell from 3,400 to about 1,150. Consumers and the backup's copies still read each spill by itself.

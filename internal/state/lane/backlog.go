@@ -3,6 +3,7 @@ package lane
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -99,11 +100,23 @@ func (l Log) Backlogs(ctx context.Context, at catalog.Revision, queries ...Query
 		read.take(view.Ranges[starts[i]], slices.Concat(view.Ranges[starts[i]+1:starts[i+1]]...))
 	}
 	backlogs := make([]Backlog, len(queries))
+	firstSpills := map[int]Spill{} // by query
+	for i, q := range queries {
+		var spills []Spill
+		backlogs[i], spills, err = readOf[q.Lane.Band()].backlog(q)
+		if err != nil {
+			return nil, err
+		}
+		if len(spills) > 0 {
+			firstSpills[i] = spills[0]
+		}
+	}
+	joint := l.readingJointly(slices.Collect(maps.Values(firstSpills)))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelBacklogs)
-	for i, q := range queries {
+	for i, spill := range firstSpills {
 		group.Go(func() (err error) {
-			backlogs[i], err = l.backlog(reading, q, readOf[q.Lane.Band()])
+			backlogs[i].First, err = joint.firstLacked(reading, queries[i], spill)
 			return err
 		})
 	}
@@ -164,52 +177,50 @@ func (r *bandRead) endKeys() (ranges []catalog.Range) {
 	return append(ranges, newest)
 }
 
-func (l Log) backlog(ctx context.Context, q Query, read *bandRead) (b Backlog, _ error) {
+// backlog also returns the spills that q lacks. If there are any, First is yet to be found in them.
+func (r *bandRead) backlog(q Query) (b Backlog, _ []Spill, _ error) {
 	for slot, folded := range q.Folded {
 		if folded != AllFolded {
 			b.Slots |= 1 << slot
 		}
 	}
-	entries := read.after(q.after())
+	entries := r.after(q.after())
 	if len(entries) == 0 {
-		return b, nil // the newest entry is never trimmed, so no spill can have more
+		return b, nil, nil // the newest entry is never trimmed, so no spill can have more
 	}
 	oldest, err := entries[0]()
 	if err != nil {
-		return b, err
+		return b, nil, err
 	}
 	newest, err := entries[len(entries)-1]()
 	if err != nil {
-		return b, err
+		return b, nil, err
 	}
 	b.First = oldest.leanLane(q.Lane)
 	b.Last = newest.leanLane(q.Lane)
 	if b.First.Position == q.after()+1 {
-		return b, nil
+		return b, nil, nil
 	}
 
 	// Some have left the catalog. Those that the slots lack are in spills.
-	c, err := decodeCheckpoint(q.Lane.checkpointIn(read.checkpoints))
+	c, err := decodeCheckpoint(q.Lane.checkpointIn(r.checkpoints))
 	if err != nil {
-		return b, err
+		return b, nil, err
 	}
-	first := slices.IndexFunc(c.Spills, q.Folded.LacksSpill)
-	if first < 0 {
-		return b, nil
-	}
-	for _, spill := range c.Spills[first:] {
-		if q.Folded.LacksSpill(spill) {
-			b.Spills++
-		}
-	}
-	spilled, err := l.ReadSpill(ctx, c.Spills[first])
+	spills := slices.DeleteFunc(c.Spills, func(s Spill) bool { return !q.Folded.LacksSpill(s) })
+	b.Spills = len(spills)
+	return b, spills, nil
+}
+
+// firstLacked returns the first of a spill's entries that q lacks.
+func (l Log) firstLacked(ctx context.Context, q Query, spill Spill) (*Entry, error) {
+	spilled, err := l.ReadSpill(ctx, spill)
 	if err != nil {
-		return b, err
+		return nil, err
 	}
 	i := slices.IndexFunc(spilled, q.Folded.Lacks)
 	if i < 0 {
-		return b, fmt.Errorf("%w: %s lacks entries that lane %d's checkpoint says it has", envelope.ErrCorrupt, c.Spills[first].Object, q.Lane)
+		return nil, fmt.Errorf("%w: %s lacks entries that lane %d's checkpoint says it has", envelope.ErrCorrupt, spill.Object, q.Lane)
 	}
-	b.First = spilled[i].ForReading()
-	return b, nil
+	return spilled[i].ForReading(), nil
 }

@@ -93,14 +93,12 @@ func (l Log) StageBand(ctx context.Context, b *BandLog, lanes *[BandLanes]Staged
 		if staged.Dead || b.isUnused(id, staged.Image) {
 			continue
 		}
-		base := b.Checkpoints[i]
 		var c *Checkpoint
 		if staged.Image == nil {
 			c = u.carry(b.Lane(id))
 		} else {
 			c = u.addImage(staged.Image)
 		}
-		c.Spills = u.addSpill(base.Spills, id.lacked(trimmed, &staged.Folded), &staged.Folded)
 		if len(trimmed) > 0 {
 			c.setTrail(trail)
 		}
@@ -112,6 +110,12 @@ func (l Log) StageBand(ctx context.Context, b *BandLog, lanes *[BandLanes]Staged
 				c.Cold, err = l.addCold(ctx, c.Cold, staged.Image.idle, object, c.TimeMs)
 				return err
 			})
+		}
+	}
+	// The spills lie side by side, so that one request reads many.
+	for i, id := range b.Band.Lanes() {
+		if next[i] != b.Checkpoints[i] {
+			next[i].Spills = u.addSpill(b.Checkpoints[i].Spills, id.lacked(trimmed, &lanes[i].Folded), &lanes[i].Folded)
 		}
 	}
 	puts.Go(func() error { return u.put(ctx, l.Store) })

@@ -60,21 +60,28 @@ func (l Log) Tails(ctx context.Context, at catalog.Revision, queries ...Query) (
 		read.take(view.Ranges[2*i], view.Ranges[2*i+1])
 	}
 	tails := make([]Tail, len(queries))
+	spills := make([][]Spill, len(queries))
+	for i, q := range queries {
+		tails[i].Checkpoint, err = decodeCheckpoint(q.Lane.checkpointIn(readOf[q.Lane.Band()].checkpoints))
+		if err != nil {
+			return nil, err
+		}
+		spills[i] = slices.DeleteFunc(slices.Clone(tails[i].Checkpoint.Spills), func(s Spill) bool { return q.SkipSpills || !q.Folded.LacksSpill(s) })
+	}
+	joint := l.readingJointly(slices.Concat(spills...))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelSpills)
 	for i, q := range queries {
 		group.Go(func() (err error) {
-			tails[i], err = l.tail(ctx, q, readOf[q.Lane.Band()])
+			tails[i], err = joint.tail(ctx, q, readOf[q.Lane.Band()], tails[i].Checkpoint, spills[i])
 			return err
 		})
 	}
 	return tails, group.Wait()
 }
 
-func (l Log) tail(ctx context.Context, q Query, read *bandRead) (t Tail, err error) {
-	if t.Checkpoint, err = decodeCheckpoint(q.Lane.checkpointIn(read.checkpoints)); err != nil {
-		return Tail{}, err
-	}
+func (l Log) tail(ctx context.Context, q Query, read *bandRead, checkpoint *Checkpoint, spills []Spill) (t Tail, err error) {
+	t.Checkpoint = checkpoint
 	t.Through = slices.Min(q.Folded[:])
 	take := func(entries []*Entry) {
 		for _, e := range entries {
@@ -88,7 +95,6 @@ func (l Log) tail(ctx context.Context, q Query, read *bandRead) (t Tail, err err
 			}
 		}
 	}
-	spills := slices.DeleteFunc(slices.Clone(t.Checkpoint.Spills), func(s Spill) bool { return q.SkipSpills || !q.Folded.LacksSpill(s) })
 	for width := 1; len(spills) > 0; width = min(2*width, maxParallelSpills) {
 		n := min(width, len(spills))
 		entries, err := l.readSpills(ctx, spills[:n])
