@@ -25,5 +25,8 @@ All were argued, but for the last two, which runs forced on us.
   the loss means, so the checker excuses those topics from then on, and the run counts it.
 - Twice the verdict was wrong, both times where an index and the Iceberg metadata were damaged together. A repair then names the index for a file that it cannot find, and also names again
   the holes that only the index recorded: 9,143 offsets in one run, each of them given up before. The verdict now holds such offsets against all that the run destroyed.
+- One run broke `ordered` just after a repair had given up both a partition's producers and one of its offsets, with replies being lost. That fits a retry whose first copy was in the hole:
+  an accepted second copy, which the checker excused only if it had read the first. We could not make it happen again in over 400 runs, so this is inferred.
+  Excusing all disorder on such topics would hide real faults. The checker instead looks the event up in the destroyed object's bytes, and any other cause still fails the run.
 
 No run gave a consumer a wrong byte, or committed one to a table.

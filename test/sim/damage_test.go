@@ -71,6 +71,7 @@ func (w *world) repair(ctx context.Context, acceptLoss bool) ([]byte, error) {
 // addDamage has it run beside the other faults.
 func (w *world) addDamage(ctx context.Context, config *load.Config) {
 	config.MayBeHole, config.MayForget = w.vandal.MayBeHole, w.vandal.MayForget
+	config.WasInHole = w.vandal.WasInHole
 	config.GetObject = func(ctx context.Context, url string) ([]byte, error) {
 		time.Sleep(w.Grace / 4) // as getAsEngine does
 		return w.vandal.Get(ctx, strings.TrimPrefix(url, "s3://"+bucket+"/"))

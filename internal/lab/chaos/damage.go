@@ -109,6 +109,7 @@ func (d *damager) attach(ctx context.Context, info up.Info, cat catalog.Reader, 
 	}
 	d.vandal.Store(vandal)
 	traffic.MayBeHole, traffic.MayForget = vandal.MayBeHole, vandal.MayForget
+	traffic.WasInHole = vandal.WasInHole
 	traffic.GetObject = func(ctx context.Context, url string) ([]byte, error) {
 		return vandal.Get(ctx, strings.TrimPrefix(url, "s3://"+info.S3.Bucket+"/"))
 	}

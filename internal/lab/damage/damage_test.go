@@ -12,7 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/dev/s3/s3test"
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -69,6 +71,32 @@ func TestHolesMustBeExactlyWhatWasNamedAndDestroyed(t *testing.T) {
 		if slices.Contains(*broken, ExactLoss) != c.wantViolated {
 			t.Errorf("%s: broken are %v", name, *broken)
 		}
+	}
+}
+
+func TestAnEventWasInAHoleOnlyIfTheDestroyedBytesSaySo(t *testing.T) {
+	stored, other := larkfield.ID{Producer: 1, N: 35}, larkfield.ID{Producer: 1, N: 36}
+	header := new(larkfield.Source).Make(larkfield.NewFeed(larkfield.Topics(1)[2], 1, 1), stored, 1).Headers[0]
+	var event record.Record
+	event.Headers.Add(header.Key, header.Value)
+	batches := record.NewBuilder(nil, 0)
+	batches.Add(&event)
+	data := batches.Finish()
+	original := segment.Append(nil, &segment.Block{Data: data, Ends: slices.Repeat([]int{len(data)}, lane.Slots)}, segment.Plain)
+
+	v, _ := newVandal(t, "")
+	v.objects["log/a"] = &victim{kind: Segment, forGood: true, damaged: true, original: original}
+	block := segment.Ref{Segment: "log/a", Length: int64(len(original))}
+	v.losses.entries["log/a"] = map[string]*lane.Entry{"": {Block: block, Runs: [lane.Slots]lane.Run{{First: 3, End: 4}}}}
+	if v.WasInHole("t", 0, 8, stored) {
+		t.Error("it is excused though no reader met a hole")
+	}
+	v.MayBeHole("t", 0, 3)
+	if !v.WasInHole("t", 0, 8, stored) {
+		t.Error("it is not found")
+	}
+	if v.WasInHole("t", 0, 8, other) || v.WasInHole("t", 1, 8, stored) || v.WasInHole("t", 0, 3, stored) {
+		t.Error("another event, another partition or an earlier offset is excused")
 	}
 }
 

@@ -125,9 +125,10 @@ type Config struct {
 	BeforeReadBack func()
 	// ReadBackEverywhere reads each partition again through every broker, not just through one.
 	ReadBackEverywhere bool
-	// MayBeHole and MayForget are as in verify.Config.
+	// MayBeHole, MayForget and WasInHole are as in verify.Config.
 	MayBeHole func(topic string, partition int32, offset int64) bool
 	MayForget func(topic string) bool
+	WasInHole func(topic string, partition int32, below int64, id larkfield.ID) bool
 	// OnViolation, if set, hears at once of the first violations of each promise.
 	OnViolation func(verify.Violation)
 

@@ -80,7 +80,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	r.frames.New = func() any { return new(bytes.Buffer) }
 	r.checker = verify.New(verify.Config{
 		Feeds: feeds, Retention: config.Retention, OnViolation: config.OnViolation, Process: config.Process, Processes: config.processes(),
-		Replayed: replayedTopic, MayBeHole: config.MayBeHole, MayForget: config.MayForget,
+		Replayed: replayedTopic, MayBeHole: config.MayBeHole, MayForget: config.MayForget, WasInHole: config.WasInHole,
 	})
 	team.checker.Store(r.checker)
 	team.await(ctx) // nobody has news before all can hear it

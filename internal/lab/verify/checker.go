@@ -63,6 +63,9 @@ type Config struct {
 	// MayForget, if set, says for which topics the run has asked the cluster to give up
 	// its producers' sequence numbers. It is called as MayBeHole is.
 	MayForget func(topic string) bool
+	// WasInHole, if set, says whether the run has proof that an event was stored at a lower
+	// offset, which is now a hole. It is called as MayBeHole is.
+	WasInHole func(topic string, partition int32, below int64, id larkfield.ID) bool
 	// OnViolation, if set, hears at once of each violation that is kept as an example.
 	OnViolation func(Violation)
 	// Processes is how many Checkers share the run, if several, and Process is this one's number.

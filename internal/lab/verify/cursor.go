@@ -144,7 +144,15 @@ func (s *sighting) verdict() {
 		p.checker.Violate(Once, "%v: offset %d holds a second copy of %v", p, s.offset, s.id)
 	case fate&fateRefused != 0:
 		p.checker.Violate(Refusal, "%v: offset %d holds %v, which was refused", p, s.offset, s.id)
-	case s.id.N < s.previous:
+	case s.id.N < s.previous && !s.repeatsLostCopy():
 		p.checker.Violate(Ordered, "%v: offset %d holds %v, after that producer's event %d", p, s.offset, s.id, s.previous)
 	}
+}
+
+// repeatsLostCopy reports whether this is a second copy that the run has accepted,
+// though nobody could read the first.
+func (s *sighting) repeatsLostCopy() bool {
+	p := s.cursor.Partition
+	wasInHole := p.checker.config.WasInHole
+	return p.MayForgetProducers() && wasInHole != nil && wasInHole(p.Topic.Name, p.Index, s.offset, s.id)
 }

@@ -5,6 +5,8 @@ import (
 	"compress/gzip"
 	"fmt"
 	"testing"
+
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 )
 
 // allowHoles lets offsets 3, 4 and 9 be holes.
@@ -34,6 +36,29 @@ func TestCheckerJudgesPlantedHolesInStreams(t *testing.T) {
 			}
 			cursor.Pass(test.passTo)
 			h.RequireAllRead()
+			h.requireBroken(t, test.want...)
+		})
+	}
+}
+
+func TestAnEventIsExcusedForBeingLateOnlyAsAnAcceptedSecondCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		forgotten bool
+		inHole    uint32
+		want      []Promise
+	}{
+		"its first copy is in the hole": {true, 3, nil},
+		"the hole held another event":   {true, 4, []Promise{Ordered}},
+		"no producer was given up":      {false, 3, []Promise{Ordered}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory(0)
+			h.allowHoles()
+			h.config.MayForget = func(string) bool { return test.forgotten }
+			h.config.WasInHole = func(_ string, _ int32, _ int64, id larkfield.ID) bool { return id == h.id(test.inHole) }
+			cursor := h.read(0, 1, 2)
+			cursor.Read(5, h.event(5))
+			cursor.Read(6, h.event(3))
 			h.requireBroken(t, test.want...)
 		})
 	}
