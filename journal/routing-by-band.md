@@ -23,11 +23,14 @@ Planning in bands only was not built. A small cluster has one or two bands, and 
 |---|---|
 | Rank all brokers by a hash of the band | No state, but the sequencer is seldom a writer, so every band depends on one more broker. Not built |
 | Store each band's sequencer in the plan | A dead one would need a rule of its own, beside the one for its lanes. Not built |
-| **Store whose writer it is: a zone's, or the whole cluster's** | Chosen. It then follows the lanes at a move, a death and a drain, and is spread as the writers are |
+| **Store whose writer it is: a zone's, or the whole cluster's** | Chosen. It then follows the lanes at a death and a drain, and is spread as the writers are |
 
 Only the brokers' reports tell whether clients name zones. So every band starts with the whole cluster's writer, and if that gets none of its events, the planner moves 8% of the bands at a time to a writer that does.
 It does so only in calm, since such a sequencer costs no more than one round trip for one more zone. In the test no zone has over 40% of the bands, and no machine over five.
 A broker that is on trial after being slow keeps its lanes, and sequences none of them.
+
+**A wrong guess:** that a sequencer should also follow at every move. At the peak on separate machines lanes moved in 31 steps within four minutes, bands changed hands 3.3 times a second, and 14% of claims were late, against 1% at rest.
+So the plan now keeps each band's sequencer while lanes move, unless a surge finds it full or with over eight bands. And a pool with over twice the writers that it needs is not packed anew until they are released. Neither was measured apart.
 
 ## Tried, and not taken: one writer on each machine at first
 

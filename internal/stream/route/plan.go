@@ -19,6 +19,8 @@ type plan struct {
 	Capacity int `json:"Capacity,omitempty"`
 	// Homes has the zone whose writer should sequence a band, if that is not the whole cluster's.
 	Homes map[lane.Band]string `json:"Homes,omitempty"`
+	// Kept has the broker that goes on sequencing a band, although lanes have moved since it was chosen.
+	Kept map[lane.Band]int32 `json:"Kept,omitempty"`
 }
 
 // valuesFor returns what one of p's lists has for each of lanes, or else missing.

@@ -244,20 +244,24 @@ func (p *planner) next(t *Table, c census, now time.Time) (_ plan, due bool) {
 	}
 	p.gauges = gauges
 	next.Capacity = p.learn(t.from, found, now)
+	// Full writers must be relieved of their bands too, and so must the few that a quiet cluster has.
+	if outgrown := p.recruited.Equal(now) && (calm.anyFull || t.mostBands() > maxKeptBands); !outgrown {
+		next.Kept = t.keptSequencers(moves)
+	}
 	if moves {
 		p.moved = now
 		return next, true
 	}
 	if calm.settled && calm.rested && len(p.full) == 0 && now.Sub(p.rehomed) >= stepTime {
 		p.rehomed = now
-		next.Homes = t.rehome(c.writes)
+		t.rehome(&next, c.writes)
 	}
 
 	// What is left is to store what every broker has worked out already. That must wait if all
 	// write, or for want of a spare: a broker that is only restarting would not get its lanes back.
 	mayStore := calm.settled || t.capacity > 0 && !shortHanded
 	differs := len(next.Owners) != len(t.from.plan.Owners) || next.Capacity != t.from.plan.Capacity
-	differs = differs || !maps.Equal(next.Homes, t.from.plan.Homes)
+	differs = differs || !maps.Equal(next.Homes, t.from.plan.Homes) || !maps.Equal(next.Kept, t.from.plan.Kept)
 	for zone, owners := range next.Owners {
 		differs = differs || !slices.Equal(owners, t.from.plan.ownersFor(zone, t.lanes))
 	}

@@ -85,7 +85,9 @@ func (s *spread) replan(o outlook) (_ *spread, urgent bool) {
 		next.gather()
 	}
 	next.scatter(s.owners, o.traffic)
-	if resized || o.demand >= repackEvents && !o.anyFull {
+	// A pool that has far too many writers is packed when they are released.
+	aboutRight := len(s.writers) <= 2*s.writersFor(o.demand)
+	if resized || o.demand >= repackEvents && aboutRight && !o.anyFull {
 		next = next.packedIfWorthIt(s.owners, o.traffic)
 	}
 	if slices.Equal(next.owners, s.owners) {

@@ -4,8 +4,9 @@ package route
 // opener says which one does. See journal/routing-by-band.md.
 //
 // A band has a writer in the whole cluster's routing, and one in each zone's. Its sequencer is
-// the writer in one of those, its home. So it follows the lanes when they move, leaves a broker
-// that dies or is avoided as they do, and is spread over machines as the writers are.
+// the writer in one of those, its home. So it leaves a broker that dies or is avoided as the lanes
+// do, and is spread over machines as the writers are. But a handover delays all zones, so while the
+// planner moves lanes each band keeps its sequencer. It follows once, when they have come to rest.
 
 import (
 	"cmp"
@@ -33,6 +34,11 @@ func (t *Table) findSequencers() map[lane.Band]Broker {
 }
 
 func (t *Table) findSequencer(band lane.Band) Broker {
+	if id, kept := t.from.plan.Kept[band]; kept && !t.from.recovering(id) {
+		if at := slices.IndexFunc(t.Brokers, func(b Broker) bool { return b.ID == id }); at >= 0 {
+			return t.Brokers[at]
+		}
+	}
 	atHome := t.InZone(t.from.plan.Homes[band]).mainWriter(band)
 	if !t.from.recovering(atHome.ID) {
 		return atHome
@@ -93,9 +99,20 @@ func (t *Table) keptHomes() map[lane.Band]string {
 	return homes
 }
 
-// rehome returns the homes after one step, in which a few bands whose sequencer gets none of
+// keptSequencers returns the present sequencers: all of them, or only those that the plan keeps already.
+func (t *Table) keptSequencers(all bool) map[lane.Band]int32 {
+	kept := map[lane.Band]int32{}
+	for band, b := range t.sequencers() {
+		if id, was := t.from.plan.Kept[band]; all || was && id == b.ID {
+			kept[band] = b.ID
+		}
+	}
+	return kept
+}
+
+// rehome changes next by one step, in which a few bands whose sequencer gets none of
 // their events move to a broker that does. Only the reports tell which routings clients use.
-func (t *Table) rehome(writes map[bandWriter]bool) map[lane.Band]string {
+func (t *Table) rehome(next *plan, writes map[bandWriter]bool) {
 	settled := duty{zones: map[string]int{}, machines: map[string]int{}}
 	var astray []lane.Band
 	for band := range t.bands() {
@@ -106,7 +123,6 @@ func (t *Table) rehome(writes map[bandWriter]bool) map[lane.Band]string {
 		}
 	}
 
-	homes := t.keptHomes()
 	left := max(1, int(stepShare*float64(len(t.sequencers()))))
 	for _, band := range astray {
 		writerIn := func(zone string) Broker { return t.InZone(zone).mainWriter(band) }
@@ -119,9 +135,22 @@ func (t *Table) rehome(writes map[bandWriter]bool) map[lane.Band]string {
 		}
 		home := slices.MinFunc(choices, func(a, b string) int { return settled.compare(writerIn(a), writerIn(b)) })
 		settled.add(writerIn(home), 1)
-		homes[band] = home
+		next.Homes[band] = home
+		delete(next.Kept, band)
 		left--
 	}
-	maps.DeleteFunc(homes, func(_ lane.Band, zone string) bool { return zone == anyZone })
-	return homes
+	maps.DeleteFunc(next.Homes, func(_ lane.Band, zone string) bool { return zone == anyZone })
+}
+
+// maxKeptBands is the most bands that a broker goes on sequencing when the load surges.
+const maxKeptBands = 8
+
+// mostBands returns how many the busiest sequencer has.
+func (t *Table) mostBands() (most int) {
+	bands := map[int32]int{}
+	for _, b := range t.sequencers() {
+		bands[b.ID]++
+		most = max(most, bands[b.ID])
+	}
+	return most
 }
