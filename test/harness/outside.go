@@ -25,7 +25,11 @@ func WithOutside(t testing.TB, cfg up.Config, servers string) up.Config {
 		case server == "etcd":
 			cfg.Outside.Etcd = Tool(t, "etcd")
 		case slices.Contains(S3Servers, server):
-			cfg.Outside.S3, cfg.Stores = StartS3(t, server), 0
+			// A cluster that shares another's bucket keeps it.
+			if cfg.Outside.S3.Bucket == "" {
+				cfg.Outside.S3 = StartS3(t, server)
+			}
+			cfg.Stores = 0
 		case server != "":
 			t.Fatalf("there is no outside server named %q", server)
 		}
