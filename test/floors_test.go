@@ -60,11 +60,11 @@ func TestPackagesImportOnlyFromFloorsBelow(t *testing.T) {
 }
 
 // unfenced are the only files that may hold a catalog which takes writes without
-// the fence: the fence itself, what hands a connection to it, and a restore, whose
+// the fence: the fence itself, what hands a connection to it, helpers of tests, and a restore, whose
 // catalog holds no cluster yet.
 var unfenced = []string{
 	"state/cluster/", "node/broker/config.go", "node/compactor/compactor.go", "node/catalogserver/", "dev/up/", "cli/check/", "lab/", "table/tabletest/", "ingest/pathtest/",
-	"/restore/", "recovery/backup/visit.go", "recovery/repair/repair.go", "state/groupstore/restore.go",
+	"lane/lanetest/", "/restore/", "recovery/backup/visit.go", "recovery/repair/repair.go", "state/groupstore/restore.go",
 }
 
 var writableCatalog = regexp.MustCompile(`\bcatalog\.(Catalog|Etcd|Memory)\b`)
