@@ -69,7 +69,7 @@ The rate is 150,000 again, `room` is 3, the surge doubles 250,000, and topics ha
 | Test | Brokers | Result |
 |---|---|---|
 | Stalls | 100 | **Passes.** p50 362 ms, p99 680, 0.07% late, tables 10.6 s, background 9% |
-| Narrow links | 100 | **Fails:** 2.7% late. Tables 8.8 s, and background 11% of requests and of bytes. Events are late while a replay runs on the writers |
+| Narrow links | 100 | **Fails:** 2.7% late. Tables 8.8 s, and background 11% of requests and of bytes. Most are late while a replay runs on the writers. A later run had [17% of the bytes](hedging.md) |
 | Stalls | 200 | **Fails.** The first 16 s have a p50 of 1.1 to 1.9 s, and it gets worse |
 | Overload | 200 | **Fails.** 250,000 events/s are carried late. In the surge about 400,000 are acknowledged and 250,000 read. After two minutes the nodes and the store have filled the machine's memory |
 

@@ -44,6 +44,7 @@ a p50 of 132 ms, a p99 of 339 ms and a p99.9 of 459 ms, at 1.096 requests a call
 ## Large calls pay in bytes
 
 Hedges were bounded by their number, so a broker's many small calls paid for hedging its few large ones. On a narrow link those are slow because of their size, and each got three hedges: 63% of all bytes in the fleet, and 152% in `TestHedgesAddFewBytesOnANarrowLink`.
-A background call of 256 KiB or more, and three times the node's mean, now also needs bytes, of which a success earns a tenth. The test gives 10%, and 100 brokers on narrow links 10.9%. Earning 15%, as for requests, gave just over the 15% that is allowed.
+A background call of 256 KiB or more, and three times the node's mean, now also needs bytes, of which a success earns a tenth. The test gives 10%. Earning 15%, as for requests, gave just over the 15% that is allowed.
 At first the size alone decided. That took in nearly all of a compactor's reads, and at the peak compactors refused 141 hedges a second; we did not measure how many for this reason.
+On 100 brokers with narrow links, background bytes were 10.9% by the size alone, and 17.1% with the mean, on a far busier machine. That is over the limit again, and one run each.
 Segments and the tail's GETs are left out, since events wait for them.

@@ -34,3 +34,8 @@ each replay earns its own 2.25 times. The broker counts them by the paced fetche
 
 Where there is a spare broker, a long replay [goes there instead](replay-on-spares.md). Otherwise a backfill on a busy cluster is slower than it could be, unless `--replay-mib` is raised. Replays share the
 16 MiB/s, and many at once load a broker as that many more live consumers would, 2.25 times over. The effect on producers is in [the benchmarks](runs-one-machine.md).
+
+## Tried, and not taken: yielding to the broker's own commits
+
+On links of 56 Mbit/s the allowance is no limit at all. [A patch](pacing-replay-yield.patch) halves a replay's rate after three slow commits in a row. It works in a model. On 100 brokers it did not help:
+5.6% of events were late with it, and 2.7% without, and the replay was as fast. That is one run each, and the machine was far busier in the first.
