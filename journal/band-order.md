@@ -87,3 +87,4 @@ So entries go only when all sixteen lanes are dead. When the last band has no to
 Every checkpoint of a band gives each of its lanes a spill, and each was read with a request of its own. On moto, with no compactor and a checkpoint every
 eight entries, union reads timed out in two of three runs on a saturated machine. A band's spills now lie side by side, and one call reads neighbours with one request.
 In one run each, the GETs of `checkpoints/` fell from 3,400 to about 1,150. Consumers and the backup's copies still read each spill by itself.
+That is not enough where the machine is saturated: at a load of 240 on 32 cores, this and the previous release both timed out.
