@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/gc"
@@ -206,14 +207,14 @@ func TestDamagedSegmentIsLoudAndNeverSkipped(t *testing.T) {
 	c := harness.Start(t, harness.Options{Brokers: 1})
 	store := c.Store()
 	feeds, segments, saved := map[string]*harness.Feed{}, map[string]string{}, map[string][]byte{}
-	before := map[string]harness.Digest{}
+	before, middles := map[string]harness.Digest{}, map[string]int64{}
 	for _, name := range []string{"missing", "corrupt"} {
 		feed := c.Feed(name, 1)
 		harness.Must(t, feed.Send(100))
 		_, before[name] = feed.Acked()
-		old := objects(t, store, "log/", "")
 		harness.Must(t, feed.Send(1))
-		segment := slices.DeleteFunc(objects(t, store, "log/", ""), func(o string) bool { return slices.Contains(old, o) })[0]
+		segment, middle := newestBlock(t, c)
+		middles[name] = middle
 		harness.Must(t, feed.Send(100))
 		data, err := store.Get(t.Context(), segment, objstore.Whole)
 		harness.Must(t, err)
@@ -222,7 +223,7 @@ func TestDamagedSegmentIsLoudAndNeverSkipped(t *testing.T) {
 	healthy := c.Feed("healthy", 1)
 	harness.Must(t, healthy.Send(100))
 	spoilt := slices.Clone(saved["corrupt"])
-	spoilt[len(spoilt)/2] ^= 1
+	spoilt[middles["corrupt"]] ^= 1
 	harness.Must(t, store.Put(t.Context(), segments["corrupt"], spoilt))
 	harness.Must(t, store.Delete(t.Context(), segments["missing"]))
 
@@ -239,4 +240,24 @@ func TestDamagedSegmentIsLoudAndNeverSkipped(t *testing.T) {
 		harness.Must(t, store.Put(t.Context(), segment, saved[name]))
 		checkHistory(t, c, feeds[name], name)
 	}
+}
+
+// newestBlock returns the object that the first band's last block is read from, and where that block's
+// middle is. Damage to another copy of the segment, or to its trailer, would harm no event.
+func newestBlock(t *testing.T, c *harness.Cluster) (object string, middle int64) {
+	cat, err := catalog.Dial(catalog.EtcdConfig{Endpoints: c.Info().Catalog, Logger: slog.Default()})
+	harness.Must(t, err)
+	defer cat.Close()
+	band, err := lane.Log{Catalog: cat}.ReadBand(t.Context(), 0)
+	harness.Must(t, err)
+	for _, entry := range slices.Backward(band.Entries) {
+		for _, id := range band.Band.Lanes() {
+			if entry.Filled(id) != 0 {
+				block := entry.Lane(id).Block
+				return block.Segment, block.Offset + block.Length/2
+			}
+		}
+	}
+	t.Fatal("the band has no block")
+	return "", 0
 }
