@@ -59,3 +59,16 @@ We played it in virtual time: 40 compactors, 61 weights within 3 s, uploads of o
 
 We had expected the committer to be most of it. Gathering the weights would add little now, and compactors that took them up at different moments would leave a band with no owner, so it was not built.
 On real processes (24 compactors, 12,000 partitions, a busy machine) the lag rose from 6.5 s to 7.8 and 10.6 before, and to 7.9 and 7.6 after.
+
+## Rounds that outlast their band's stay
+
+With the race detector and 1.5 of the 4.2 cores that it usually takes, `TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty` saw no merge, and its bucket did not shrink in time.
+We first suspected that merges waited behind folds, and that backups had grown. But tables were 134 s behind, with a retention of 20 s, so files expired as they arrived. And the backups' size was reached only once in the test's two minutes of looking, while they shrink only after 30 s of quiet.
+
+With 2.3 cores the same nodes passed. On three crowded cores they failed again, and the metrics showed more. One compactor spent 93 s in three rounds and uploaded no file. Rounds took 9 to 43 s, kills and pauses moved the bands about every 10 s, and a moved band's round had 2.5 s to finish.
+
+Now that round goes on for up to a minute, and a band that comes back takes it up again. If one of the compactor's own bands is behind, the round still gets only 2.5 s, so a fleet that is overloaded does no more work twice than before.
+In `TestABandThatKeepsMovingIsFoldedThoughItsRoundsAreLong`, rounds take 25 s and the band moves every 10 s. Before, nothing was folded in a minute.
+
+The cost is that a compactor with time to spare, an avoided one too, may spend a minute's cores and memory on a round that the new owner wins.
+The gain on real processes is not measured. It adds no cores, so the test of expiry can still fail on a machine that is as short of them.

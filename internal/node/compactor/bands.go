@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
@@ -18,6 +17,8 @@ const (
 	reassignEvery = 200 * time.Millisecond
 	// measureFor spans several rounds even of tables that are folded seldom.
 	measureFor = 12 * fold.Period
+	// maxOverstay bounds how long a round goes on after its band has moved.
+	maxOverstay = time.Minute
 )
 
 // bands keeps a fold running for each band that this compactor owns.
@@ -32,19 +33,43 @@ type bands struct {
 // A stint is this compactor's work on one band.
 type stint struct {
 	stop     context.CancelFunc
-	over     atomic.Bool
 	progress fold.Progress
 	since    time.Time // when progress.Bytes was zero
+
+	mu      sync.Mutex
+	movedAt time.Time // zero while the band is this compactor's
+	over    bool      // the Folder has been told to begin no more rounds, which is final
 }
 
-func (s *stint) wanted() bool { return !s.over.Load() }
+func (s *stint) wanted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.over = s.over || !s.movedAt.IsZero()
+	return !s.over
+}
 
-// end gives the round that is under way a Period to finish. New weights can move a
-// band several times within one round, and it would stand still for that long.
-func (s *stint) end(ctx context.Context) {
-	s.over.Store(true)
-	_ = backoff.Sleep(ctx, fold.Period)
-	s.stop()
+// resume is for a band that is this compactor's. It reports whether the stint can go on.
+func (s *stint) resume() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.movedAt = time.Time{}
+	return !s.over
+}
+
+// leave is for a band that has moved. It reports whether the round that is under way may go on.
+//
+// A band can move several times within one round, and would stand still if each move threw that away.
+// So the round gets a Period, and longer if the compactor's own bands can spare the time.
+func (s *stint) leave(busy bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.movedAt.IsZero() {
+		s.movedAt = time.Now()
+	}
+	if busy {
+		return time.Since(s.movedAt) < fold.Period
+	}
+	return time.Since(s.movedAt) < maxOverstay
 }
 
 func newBands(crew *crew, folder *fold.Folder, reg prometheus.Registerer) *bands {
@@ -73,6 +98,7 @@ func (b *bands) Run(ctx context.Context) {
 		case <-tick.C:
 		}
 		owners := b.crew.assignment()
+		b.endStints(stints, owners)
 		for band, owner := range owners {
 			if owner == b.crew.name && stints[band] == nil {
 				ctx, stop := context.WithCancel(ctx)
@@ -84,8 +110,6 @@ func (b *bands) Run(ctx context.Context) {
 		rates, late := map[index.Band]int64{}, 0
 		for band, s := range stints {
 			if owners[band] != b.crew.name {
-				wg.Go(func() { s.end(ctx) })
-				delete(stints, band)
 				continue
 			}
 			behind := s.progress.Behind.Load()
@@ -106,6 +130,22 @@ func (b *bands) Run(ctx context.Context) {
 		b.late.Set(float64(late))
 		if len(rates) > 0 {
 			wg.Go(func() { b.crew.publish(ctx, rates) })
+		}
+	}
+}
+
+// endStints stops and removes those that cannot go on.
+func (b *bands) endStints(stints map[index.Band]*stint, owners map[index.Band]string) {
+	for band, s := range stints {
+		var goesOn bool
+		if owners[band] == b.crew.name {
+			goesOn = s.resume()
+		} else {
+			goesOn = s.leave(b.Behind())
+		}
+		if !goesOn {
+			s.stop()
+			delete(stints, band)
 		}
 	}
 }

@@ -76,3 +76,39 @@ func TestTakeoverWaitsOnlyForWhatIsLeftOfTheThreeSeconds(t *testing.T) {
 func readsBlock(call objstore.Call) bool {
 	return call.Op == objstore.OpGet && call.Range.Length != 1 && strings.HasPrefix(call.Name, segment.Folder)
 }
+
+// Starved compactors take turns at looking the slower, so their bands move more often than a round ends.
+func TestABandThatKeepsMovingIsFoldedThoughItsRoundsAreLong(t *testing.T) {
+	const stay, round = 10 * time.Second, 25 * time.Second
+	play(t, 1, func(s *scene) {
+		orders := s.create("orders", 3, nil)
+		s.send(orders)
+		owner, other := byRank()
+		s.start(other, func(cfg *Config) { cfg.Store = slowBlocks{cfg.Store, round} })
+		for range 3 {
+			for _, move := range []catalog.Op{catalog.Put(MemberPrefix+owner, nil), catalog.Delete(catalog.Key(MemberPrefix + owner))} {
+				s.flow(stay)
+				_, err := s.catalog.Commit(s.t.Context(), catalog.Txn{Then: []catalog.Op{move}})
+				s.must(err)
+			}
+		}
+		if table := s.table(orders); len(table.Proposals) == 0 && len(table.Root.Bands()) == 0 {
+			s.t.Error("nothing was folded")
+		}
+	})
+}
+
+// slowBlocks makes each round last for a time.
+type slowBlocks struct {
+	objstore.Store
+	delay time.Duration
+}
+
+func (s slowBlocks) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	if readsBlock(objstore.Call{Op: objstore.OpGet, Name: name, Range: r}) {
+		if err := backoff.Sleep(ctx, s.delay); err != nil {
+			return nil, err
+		}
+	}
+	return s.Store.Get(ctx, name, r)
+}
