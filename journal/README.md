@@ -230,4 +230,5 @@ These pages stood in the manual, and are kept whole. [the-manual](the-manual.md)
 | [runs-analysts](runs-analysts.md) | Queries in DuckDB, Spark and Trino |
 | [runs-fault-checks](runs-fault-checks.md) | The checker in detail, its runs under faults, and the tests that guard against each known race |
 | [runs-promises](runs-promises.md) | How each promise is seen from outside, and its status before format level 4 |
+| [promise-check-on-claims](promise-check-on-claims.md) | The promises, checked from outside on the write path with claims |
 | [runs-other](runs-other.md) | Slow nodes, a week-old table, the console, and the README's earlier figures |
