@@ -65,13 +65,15 @@ func TestAKafkaGoWriterKeepsUpAndIsAcknowledgedWithinASecond(t *testing.T) {
 			}
 			return longest
 		}
-		advised := slowest(time.Second)
-		if advised > 3*time.Second {
-			t.Errorf("with the advised BatchTimeout it falls behind by %v", advised)
+		if took := slowest(time.Second); took > 3*time.Second {
+			t.Errorf("with the default BatchTimeout it falls behind by %v", took)
+		}
+		if took := slowest(300 * time.Millisecond); took > time.Second {
+			t.Errorf("with the advised BatchTimeout an event takes %v", took)
 		}
 		var verdict error
-		if short := slowest(50 * time.Millisecond); min(advised, short) > time.Second {
-			verdict = fmt.Errorf("an event takes %v with a BatchTimeout of a second, and %v with one of 50 ms", advised, short)
+		if took := slowest(50 * time.Millisecond); took > time.Second {
+			verdict = fmt.Errorf("with a BatchTimeout of 50 ms an event takes %v", took)
 		}
 		knownbug.Shows(t, verdict)
 	})

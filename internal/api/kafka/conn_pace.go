@@ -38,6 +38,7 @@ type pacedSocket struct {
 
 	betweenFrames bool // no request is half read
 	producing     bool // the last request was a Produce
+	bulky         bool // the last Produce had a batch that may be full, so its producer cannot make up for a wait
 
 	quiet   bool         // the low-water mark is raised
 	drained bool         // the last read took all that there was
@@ -95,7 +96,7 @@ func (s *pacedSocket) worthPacing() bool {
 	// A client with one request at a time waits for each, and an idle broker flushes for it at once.
 	pipelining := s.c.unanswered.Load() >= 2
 	light := max(s.periodBytes, s.lastPeriodBytes) <= maxPacedBytes
-	return s.betweenFrames && s.producing && pipelining && light
+	return s.betweenFrames && s.producing && pipelining && light && !s.bulky
 }
 
 // awaitTurn sleeps until just before the next flush. It returns false if the socket is not to be paced now.

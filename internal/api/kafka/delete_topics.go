@@ -2,7 +2,8 @@ package kafka
 
 // DeleteTopics, versions 0 to 6.
 //
-//   - A topic's table goes with it.
+//   - A topic's table goes with it. Both can be undeleted for the grace period.
+//   - A protected topic is refused with POLICY_VIOLATION.
 //   - The request's timeout bears only on the wait for the transcript: see awaitDurable.
 
 import (

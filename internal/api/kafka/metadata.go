@@ -130,8 +130,9 @@ func leadersOf(topics []described, routes *route.Table) []route.Broker {
 			continue
 		}
 		for _, share := range d.topic.Shares() {
-			leader := routes.Lane(share.Lane)
-			leaders[leader.ID] = leader
+			for leader := range routes.BrokersOf(share.Lane) {
+				leaders[leader.ID] = leader
+			}
 		}
 	}
 	return slices.Collect(maps.Values(leaders))
@@ -225,6 +226,7 @@ func (s *Server) encodeDescribed(out *encoder, version int16, d described, layou
 	if d.err == nil {
 		layout.topic = d.topic
 		layout.aliases = aliases.of(d.topic)
+		layout.respelled = aliases.respelled
 		layout.offline = version >= 5
 		layout.epochs = version >= 7
 		layout.flexible = out.Flexible

@@ -48,6 +48,7 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 	}
 	c.charge(r, len(r.body)+grownBytes)
 	p.refuseKeyless()
+	c.watchWindow(r)
 
 	p.applyTimestampRules(time.Now().UnixMilli())
 
@@ -64,6 +65,8 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 	if c.client.FollowsLeaderChanges(r.version, r.who.clientID) {
 		c.order.protect(p, c.viewpoint(r))
 	}
+
+	c.joinTransaction(r)
 	return nil
 }
 
@@ -136,11 +139,8 @@ func (p *produceCall) refuseKeyless() {
 
 // refusal says why all of p's batches are refused, if they are.
 func (p *produceCall) refusal() error {
-	switch {
-	case p.acks < -1 || p.acks > 1:
+	if p.acks < -1 || p.acks > 1 {
 		return errAcks
-	case p.transactional:
-		return errTransactions
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package envelope
 
 import (
+	"encoding"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -47,7 +48,7 @@ var tagged sync.Map
 
 // untagged returns the fields within t that would be stored under their Go names.
 func untagged(t reflect.Type, seen map[reflect.Type]bool) (fields []string) {
-	if t == nil || seen[t] || t.Implements(reflect.TypeFor[json.Marshaler]()) {
+	if t == nil || seen[t] || t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]()) {
 		return nil
 	}
 	seen[t] = true

@@ -21,5 +21,6 @@ func CopySpills(ctx context.Context, c *cluster.Cluster, store objstore.Store) e
 	if err != nil {
 		return err
 	}
-	return r.copySpills(ctx, &Image{Items: slices.Concat(view.Ranges...)}, copies)
+	_, err = r.copySpills(ctx, &Image{Items: slices.Concat(view.Ranges...)}, copies, cluster.NoObjects)
+	return err
 }

@@ -1,6 +1,7 @@
 package topic
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -17,7 +18,7 @@ func (s *Set) CarryOver(later []catalog.Item) (topics []*Topic, items []catalog.
 	after := new(Set).next(later)
 	free := s.free
 	for _, item := range later {
-		t := after.byName[strings.TrimPrefix(item.Key, namePrefix)]
+		t := cmp.Or(after.byName[strings.TrimPrefix(item.Key, namePrefix)], after.kept[item.Key])
 		if t == nil {
 			continue
 		}
@@ -26,7 +27,7 @@ func (s *Set) CarryOver(later []catalog.Item) (topics []*Topic, items []catalog.
 			free = max(free, span.First+Cell(span.Count))
 		}
 	}
-	return after.all, append(items, catalog.Item{Key: freeKey, Revision: max(s.changed, after.changed), Value: freeFormat.Marshal(free)})
+	return after.WithDeleted().all, append(items, catalog.Item{Key: freeKey, Revision: max(s.changed, after.changed), Value: freeFormat.Marshal(free)})
 }
 
 // Revive is for a restore that finds events of partitions which s lacks. It returns t with so many

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tarnhq/tarn/internal/base/processors"
 )
 
 // Commits wait for PUTs in order, so one slow request delays every event behind
@@ -54,6 +56,15 @@ const (
 	largePatience = 3
 	// maxTwinBytes is where sending takes about as long as the wait that a twin shortens.
 	maxTwinBytes = 8 << 20
+
+	// A node that waits for processors is itself the cause of most slow calls. It sends no
+	// twins, and no hedge before this many times the nominal time.
+	crowdedNominals = 2
+
+	// An attempt that has lost gets lingerTime to end by itself, if it has no more than
+	// lingerBytes left to move. A new connection would cost more.
+	lingerTime  = 300 * time.Millisecond
+	lingerBytes = 16 << 10
 )
 
 // A policy says when a call starts another attempt beside a slow one.
@@ -80,12 +91,16 @@ var errOverdue = errors.New("no answer in time")
 
 // A hedger holds what all calls to one store share.
 type hedger struct {
-	policy  policy
-	metrics *metrics
-	latency latencies
-	strain  strain
-	uplink  uplink
-	queue   *queue
+	policy   policy
+	metrics  *metrics
+	latency  latencies
+	strain   strain
+	uplink   uplink
+	downlink downlink
+	queue    *queue
+	stuck    *stuckness
+	// hasConnections says that to cancel an attempt closes one.
+	hasConnections bool
 
 	hedges, replacements budget
 	bulkHedges           byteBudget
@@ -104,7 +119,7 @@ func (h *hedger) longQueue() bool {
 
 // payForHedge reports whether a call that has had so many hedges may have one more.
 func (h *hedger) payForHedge(c *call, before int) bool {
-	queued := h.longQueue() || h.uplink.explains(c)
+	queued := h.longQueue() || h.uplink.explains(c) || c.background && h.downlink.holdsUp(c)
 	if queued || c.bulk && h.bulkHedges.overdrawn() || !h.hedges.spend(before) {
 		return false
 	}
@@ -120,7 +135,7 @@ func (h *hedger) mayReplace() bool {
 
 func newHedger(p policy, m *metrics) *hedger {
 	return &hedger{
-		policy: p, metrics: m, queue: newQueue(), retries: newRetryBudget(),
+		policy: p, metrics: m, queue: newQueue(), stuck: newStuckness(), retries: newRetryBudget(),
 		freeReplacements: rate.NewLimiter(rate.Every(freeReplacementEvery), 1),
 	}
 }
@@ -174,11 +189,13 @@ type attempt struct {
 // A call is what race knows about one call.
 type call struct {
 	class
-	bytes    int64 // that an attempt is expected to move
-	bulk     bool  // its hedges are paid for in bytes too
-	began    time.Time
-	failures int
-	winner   reason // once it has succeeded
+	bytes      int64 // that an attempt is expected to move
+	bulk       bool  // its hedges are paid for in bytes too
+	began      time.Time
+	attempts   int
+	failures   int
+	background bool   // no client waits for it
+	winner     reason // once it has succeeded
 }
 
 func (c *call) isSlow() bool { return time.Since(c.began) > troubledNominals*nominal(c.bytes) }
@@ -201,10 +218,11 @@ func race[T any](ctx context.Context, h *hedger, op Op, size int64, send func(co
 	defer func() { h.metrics.called(op, time.Since(asked), err) }()
 	large := h.bulkHedges.noteCall(size)
 	c := &call{class: classOf(op, size), bytes: size, bulk: large && priorityOf(ctx) == background, began: asked}
+	c.background = priorityOf(ctx) == background
 
 	switch priority := priorityOf(ctx); {
 	case priority != background:
-		room := h.strain.begin(asked)
+		room := h.strain.begin(asked) && !processors.Crowded() && !h.downlink.holdsUp(c)
 		wantsTwin := priority == urgent && size <= maxTwinBytes
 		c.twinned = wantsTwin && room
 		if op == OpPut {
@@ -230,7 +248,13 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*transfer)
 	defer cancel()
 
+	sending, endAttempts := context.WithCancel(context.WithoutCancel(ctx))
+	defer func() { h.endLosers(c, endAttempts) }()
+
 	patience := h.latency.slow(c, h.policy)
+	if processors.Crowded() {
+		patience = max(patience, crowdedNominals*nominal(c.bytes))
+	}
 	maxRunning := 1 + h.policy.maxHedges
 	if priorityOf(ctx) != background && c.bytes <= maxTwinBytes {
 		maxRunning += h.policy.foregroundHedges
@@ -249,24 +273,25 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 		why   reason
 	}
 	var (
-		none             T
-		results          = make(chan result, maxRunning)
-		next             = time.NewTimer(patience)
-		started, running int
-		hedges, retries  int
-		retried          time.Time // when the last retry began
-		retryDue         bool      // whether next is a back-off, rather than a hedge
-		lastErr          = errors.New("no answer")
+		none            T
+		results         = make(chan result, maxRunning)
+		next            = time.NewTimer(patience)
+		running         int
+		hedges, retries int
+		retried         time.Time // when the last retry began
+		retryDue        bool      // whether next is a back-off, rather than a hedge
+		lastErr         = errors.New("no answer")
+		watcher         = stuckWatcherOf(ctx, c.op)
 	)
 	defer next.Stop()
 	launch := func(why reason) {
 		h.metrics.sent(c.op, why, c.bytes)
-		a := attempt{number: started, why: why, detours: hedges + retries, late: patience}
+		a := attempt{number: c.attempts, why: why, detours: hedges + retries, late: patience}
 		go func() {
-			value, err := try(ctx, h, transfer, func(ctx context.Context) (T, error) { return send(ctx, a) })
+			value, err := try(sending, h, transfer, func(ctx context.Context) (T, error) { return send(ctx, a) })
 			results <- result{value, err, why}
 		}()
-		started++
+		c.attempts++
 		running++
 		retryDue = false
 		next.Reset(patience)
@@ -299,6 +324,10 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 				c.failures++
 			}
 		case <-next.C:
+			if watcher != nil && h.stuck.finds(c, patience, watcher) {
+				watcher.tell(c.op)
+				watcher = nil
+			}
 			// An attempt is ended for being overdue only once its replacement is paid for.
 			paid := errors.Is(lastErr, errOverdue)
 			switch {
@@ -319,9 +348,20 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 				next.Reset(patience)
 			}
 		case <-ctx.Done():
-			return none, fmt.Errorf("%w after %d attempts: %w", ctx.Err(), started, lastErr)
+			return none, fmt.Errorf("%w after %d attempts: %w", ctx.Err(), c.attempts, lastErr)
 		}
 	}
+}
+
+// endLosers cancels the attempts that a call leaves behind.
+func (h *hedger) endLosers(c *call, cancel func()) {
+	sent := c.op == OpPut && c.twinned // both began together
+	small := c.bytes > 0 && c.bytes <= lingerBytes
+	if h.hasConnections && c.attempts > 1 && c.winner != "" && (sent || small) {
+		time.AfterFunc(lingerTime, cancel)
+		return
+	}
+	cancel()
 }
 
 // succeeded learns from a call, and from which of its attempts has won.
@@ -338,6 +378,7 @@ func (h *hedger) succeeded(c *call) {
 		earned++
 	}
 	h.hedges.earn(earned)
+	h.stuck.succeeded(c)
 	h.retries.note(c.winner, true)
 	if c.failures == 0 {
 		h.latency.observe(c, time.Since(c.began))

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // A busyStore works through its queue in order, including what nobody waits for any more.
@@ -212,7 +210,7 @@ func TestSlowEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &S3{hedger: newHedger(defaultPolicy, newMetrics(nil))}
 		for range 4 {
-			s.endpoints = append(s.endpoints, &endpoint{client: new(s3.Client)})
+			s.endpoints = append(s.endpoints, &endpoint{client: new(s3Driver)})
 		}
 		// share makes 100 calls a second, and returns how many first tried endpoint 0.
 		share := func(extra time.Duration) float64 {
@@ -222,7 +220,7 @@ func TestSlowEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 			for i := range calls {
 				wg.Go(func() {
 					var tried atomic.Bool
-					_, _ = request(t.Context(), s, OpGet, fmt.Sprint(i), 0, func(ctx context.Context, c *s3.Client) (any, error) {
+					_, _ = request(t.Context(), s, OpGet, fmt.Sprint(i), 0, func(ctx context.Context, c driver) (any, error) {
 						first := !tried.Swap(true)
 						wait := 70*ms + rand.N(60*ms)
 						if c == s.endpoints[0].client {
@@ -259,9 +257,9 @@ func TestNoCallWaitsForASlowEndpoint(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := &S3{hedger: newHedger(defaultPolicy, newMetrics(nil))}
-				s.endpoints = []*endpoint{{client: new(s3.Client)}, {client: new(s3.Client)}}
+				s.endpoints = []*endpoint{{client: new(s3Driver)}, {client: new(s3Driver)}}
 				const delay = 6 * time.Second
-				send := func(ctx context.Context, to *s3.Client) (any, error) {
+				send := func(ctx context.Context, to driver) (any, error) {
 					if to == s.endpoints[0].client {
 						return nil, sleep(ctx, c.usual+delay)
 					}

@@ -33,9 +33,9 @@ var ErrOvertaken = fmt.Errorf("%w: the partition has moved to another broker; as
 type Routing interface {
 	// Sync reads it now.
 	Sync(context.Context) error
-	// Left reports whether a lane has gone from this broker to another, even if it has
+	// Left returns the slots of a lane that have gone from this broker to another, even if they have
 	// come back since the moment given.
-	Left(id lane.ID, since time.Time) bool
+	Left(id lane.ID, since time.Time) lane.SlotSet
 	// Lapsed reports whether a lane is here, but this broker has been out of the routing since the moment given.
 	Lapsed(id lane.ID, since time.Time) bool
 }
@@ -173,17 +173,20 @@ func (o *offer) reviewBlock(guards []guard, c *sequence.Claim, synced bool) {
 	at := guards[0].block
 	l := o.blocks[at].lane
 	var routing Routing
-	left := false
+	var left lane.SlotSet
 	for _, g := range guards {
 		if g.follows != routing {
 			routing = g.follows
-			left = !synced || routing.Left(l.id, o.upload.submitted)
-			if !left && c.Revision >= l.order.cleared {
+			left = ^lane.SlotSet(0)
+			if synced {
+				left = routing.Left(l.id, o.upload.submitted)
+			}
+			if left == 0 && c.Revision >= l.order.cleared {
 				l.order.routing = routing
 				l.order.cleared = c.Revision
 			}
 		}
-		if c.Contested[at].Has(g.slot) && (left || l.outlasted(g)) {
+		if c.Contested[at].Has(g.slot) && (left.Has(g.slot) || l.outlasted(g)) {
 			o.withdraw(g.index)
 		}
 	}

@@ -134,9 +134,14 @@ func (l *link) tick() {
 	if l.heard.IsZero() {
 		patience *= connectTrips
 	}
-	if l.waited >= patience && !l.silent {
+	// A new link goes on where the last one hung up.
+	stillSilent := l.heard.IsZero() && l.network.silent.hasLately(l.broker)
+	if !l.silent && (l.waited >= patience || stillSilent) {
 		l.silent = true
 		l.network.silences.Inc()
+	}
+	if l.silent {
+		l.network.silent.add(l.broker)
 	}
 	if l.waited >= hangUpAfter {
 		l.end(errSilent)
@@ -148,6 +153,9 @@ func (l *link) notePong() {
 	defer l.mu.Unlock()
 	if l.pinged.IsZero() {
 		return
+	}
+	if l.silent || l.heard.IsZero() {
+		l.network.silent.remove(l.broker)
 	}
 	l.heard = time.Now()
 	took := l.heard.Sub(l.pinged)

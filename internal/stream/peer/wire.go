@@ -83,6 +83,7 @@ func (c *coder) message(message any) {
 		number(c, &m.Band)
 		c.text(&m.Writer)
 		number(c, &m.Replace)
+		c.flags(&m.Stalled)
 	case *sequence.Offer:
 		c.offer(m)
 	case *sequence.Report:
@@ -113,7 +114,8 @@ func (c *coder) offer(o *sequence.Offer) {
 	number(c, &o.Era)
 	number(c, &o.Term)
 	number(c, &o.After)
-	c.flags(&o.Resent)
+	transactional := slices.ContainsFunc(o.Blocks, func(b sequence.Block) bool { return b.Tickets != nil })
+	c.flags(&o.Resent, &transactional)
 	var last lane.Batch
 	for i := range length(c, &o.Blocks) {
 		b := &o.Blocks[i]
@@ -128,6 +130,21 @@ func (c *coder) offer(o *sequence.Offer) {
 		number(c, &b.Cleared)
 		for j := range length(c, &b.Batches) {
 			c.batch(&b.Batches[j], &last)
+		}
+	}
+	if transactional {
+		c.tickets(o.Blocks)
+	}
+}
+
+// tickets has room of its own, since each batch may have one.
+func (c *coder) tickets(blocks []sequence.Block) {
+	c.room = sequence.MaxOfferBatches
+	for i := range blocks {
+		tickets := length(c, &blocks[i].Tickets)
+		for j := range tickets {
+			number(c, &tickets[j].Owner)
+			number(c, &tickets[j].Number)
 		}
 	}
 }

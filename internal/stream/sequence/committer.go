@@ -28,6 +28,7 @@ type committer struct {
 
 	mu   sync.Mutex
 	took usualTime
+	last time.Duration // of a transaction that was answered
 }
 
 // A step is one band's append.
@@ -76,11 +77,11 @@ func stepsThatFit(waiting []step) int {
 	return len(waiting)
 }
 
-// usual returns how long transactions have lately taken.
-func (c *committer) usual() time.Duration {
+// patience returns how long a transaction may take before the load no longer explains it.
+func (c *committer) patience() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Duration(c.took)
+	return minPatience + patientUploads*max(time.Duration(c.took), c.last)
 }
 
 // commitOne sends a step, and waits for its result.
@@ -123,7 +124,7 @@ func (c *committer) commit(ctx context.Context, steps []step) {
 	began := time.Now()
 	result, err := c.s.cfg.Cluster.CommitIn(ctx, steps[0].era, oldest, txn)
 	took := time.Since(began)
-	c.noteTransaction(took)
+	c.noteTransaction(took, err)
 
 	if errors.Is(err, catalog.ErrConflict) {
 		c.learnWhy(ctx)
@@ -140,11 +141,14 @@ func (c *committer) commit(ctx context.Context, steps []step) {
 	}
 }
 
-func (c *committer) noteTransaction(took time.Duration) {
+func (c *committer) noteTransaction(took time.Duration, err error) {
 	c.s.metrics.commitSeconds.Observe(took.Seconds())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.took.add(took)
+	if err == nil {
+		c.last = took
+	}
 }
 
 // learnWhy is for a transaction that conflicted: a topic was deleted, or the horizon rose. If these reads fail,

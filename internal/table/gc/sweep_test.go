@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -243,11 +244,11 @@ func TestDeletedTopicLeavesNothing(t *testing.T) {
 
 type countedRanges struct {
 	catalog.Catalog
-	ranges *int
+	ranges *atomic.Int64
 }
 
 func (c countedRanges) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
-	*c.ranges += len(ranges)
+	c.ranges.Add(int64(len(ranges)))
 	return c.Catalog.Read(ctx, at, ranges...)
 }
 
@@ -281,11 +282,11 @@ func TestLanesOfDeletedTopicsAreDroppedAndThenCostNothing(t *testing.T) {
 			t.Errorf("the bands %v are in use, and %v have entries", want, got)
 		}
 
-		var ranges int
+		var ranges atomic.Int64
 		w.cfg.Catalog = countedRanges{w.Catalog, &ranges}
 		w.Must(w.sweepAll())
-		if ranges >= lanesEach {
-			t.Errorf("later passes read %d ranges", ranges)
+		if ranges.Load() >= lanesEach {
+			t.Errorf("later passes read %d ranges", ranges.Load())
 		}
 	})
 }

@@ -10,7 +10,8 @@
 // (tail.go). It cuts that into parts, and hands them to idle brokers (helpers.go),
 // which read the entries, fold them and upload the files (worker.go). It answers
 // once the pieces that came back leave no offset out. So a helper that is dead, slow
-// or behind costs time only, and the largest tail grows with the cluster.
+// or behind costs time only, and the largest tail grows with the cluster. A small tail takes
+// a shorter way (nearby.go).
 //
 // Nothing in the catalog names what this package writes, so the sweep sentences
 // it as soon as it is below the horizon. An answer therefore names such an
@@ -32,6 +33,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/fair"
@@ -39,6 +41,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/fold"
@@ -77,10 +80,13 @@ type Config struct {
 	Bucket     string
 	Cluster    *cluster.Cluster
 	Topics     *topic.Registry
+	Ledger     *txn.Ledger // needed only for events of transactions
 	Schemas    fold.Schemas
 	LayoutRoom *fold.LayoutRoom
 	// Now is the cluster's time, or the zero Time while there is none. It only dates answers.
 	Now func() time.Time
+	// AwaitShowable, if set, returns once a restore would not take back a commit of some revision.
+	AwaitShowable func(context.Context, catalog.Revision) error
 
 	// MemoryBytes bounds all that the Loader holds, for its own loads and for other brokers'.
 	MemoryBytes int64
@@ -88,8 +94,12 @@ type Config struct {
 	DelegateBytes int64
 	// Helpers returns the brokers that may fold parts now. If it is nil, this one folds all.
 	Helpers func() []Helper
+	// Overloaded, if set, reports whether producers are waiting for processors. Large tails then wait too.
+	Overloaded func() bool
 	// Call hands a request to a Helper's Loader.Help.
 	Call func(ctx context.Context, address string, request []byte) ([]byte, error)
+	// CachedBlock is that of fold.EncoderConfig.
+	CachedBlock func(segment.Ref) *segment.Block
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -99,6 +109,8 @@ type Config struct {
 type Table struct {
 	Location string
 	Metadata []byte
+	// Linkable says that its tail is best read from this broker: see links.go.
+	Linkable bool
 }
 
 // A Loader loads the tables of all topics.
@@ -115,6 +127,9 @@ type Loader struct {
 	shelf        *shelf
 	roster       roster
 	small, large queue
+	nearbyLoads  *semaphore.Weighted
+	prefetching  *semaphore.Weighted // bytes of latest's files
+	recent       *recentObjects
 
 	offenders       *fair.Offenders
 	failureLog      rate.Sometimes
@@ -126,8 +141,8 @@ type Loader struct {
 // views shares work among the loads of one table. Joining a load that is under
 // way could miss an event, so those who arrive meanwhile share the next.
 type views struct {
-	committed, union *catalog.Fresh[Table]
-	callers          *callers // of union
+	committed, union, latest *catalog.Fresh[Table]
+	callers                  *callers // of union
 
 	// These belong to the shelf.
 	users     int
@@ -147,10 +162,13 @@ func New(cfg Config) *Loader {
 		layouts:   fold.Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Room: cfg.LayoutRoom, Logger: cfg.Logger},
 		checker:   readback.New("live", cfg.Store, cfg.Logger, cfg.Registerer),
 
-		loads:      fair.NewSlots(maxLoads, maxWaitingLoads),
-		shelf:      newShelf(cfg.MemoryBytes / viewsShare),
-		roster:     roster{seed: maphash.MakeSeed(), running: map[string]int{}, resting: map[string]time.Time{}},
-		failureLog: rate.Sometimes{Interval: failureLogGap},
+		loads:       fair.NewSlots(maxLoads, maxWaitingLoads),
+		shelf:       newShelf(cfg.MemoryBytes / viewsShare),
+		roster:      roster{seed: maphash.MakeSeed(), running: map[string]int{}, resting: map[string]time.Time{}},
+		nearbyLoads: semaphore.NewWeighted(maxNearbyLoads),
+		prefetching: semaphore.NewWeighted(cfg.MemoryBytes / recentShare),
+		recent:      newRecentObjects(cfg.MemoryBytes / recentShare),
+		failureLog:  rate.Sometimes{Interval: failureLogGap},
 	}
 	l.small, l.large = newQueues(&cfg, l.checker)
 	l.addMetrics()
@@ -225,6 +243,8 @@ func (l *Loader) open(id topic.ID) *views {
 		u := &union{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
 		v.committed = catalog.NewFresh(retrying(c.load))
 		v.union = catalog.NewFresh(retrying(u.load))
+		x := &latest{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
+		v.latest = catalog.NewFresh(retrying(x.load))
 		v.callers = &u.callers
 	})
 }
@@ -234,7 +254,11 @@ func retrying(load func(context.Context) (Table, error)) func(context.Context) (
 	return func(ctx context.Context) (table Table, err error) {
 		ctx = objstore.Foreground(ctx)
 		for range maxAttempts {
-			table, err = load(ctx)
+			// A load that begins again names its files afresh, and may find newer metadata.
+			err = objstore.Afresh(ctx, func(ctx context.Context) (err error) {
+				table, err = load(ctx)
+				return err
+			})
 			gone := errors.Is(err, objstore.ErrNotFound) || errors.Is(err, catalog.ErrCompacted)
 			if !gone && !errors.Is(err, errOvertaken) && !errors.Is(err, errInconsistent) {
 				break
