@@ -1,20 +1,13 @@
 # Needs Go, make and a C compiler; test-all also Python, Java, Maven and Node.js. What
 # it installs goes into .tools/. See test/README.md.
 
-.PHONY: build release bench bench-analysts demo docs test test-all test-long test-transactions test-fleet test-kafka lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
+.PHONY: build bench bench-analysts demo docs test test-all test-long test-fleet test-kafka lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
 .DELETE_ON_ERROR:
 
 build:
-	CGO_ENABLED=0 go build -trimpath -ldflags '$(GO_LDFLAGS)' -o bin/tarn ./cmd/tarn
-	CGO_ENABLED=0 go build -trimpath -ldflags '$(GO_LDFLAGS)' -o bin/tarn-lab ./cmd/tarn-lab
-	CGO_ENABLED=1 go build -trimpath -ldflags '$(GO_LDFLAGS)' -o bin/tarn-sql ./cmd/tarn-sql
-
-# Archives for this kind of machine, and their checksums, in bin/release/. tarn-sql cannot be cross-compiled.
-VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-release: GO_LDFLAGS = -w -X github.com/tarnhq/tarn/internal/node/admin.version=$(VERSION)
-release: build
-	rm -rf bin/release
-	scripts/package $(VERSION) bin bin/release
+	CGO_ENABLED=0 go build -trimpath -o bin/tarn ./cmd/tarn
+	CGO_ENABLED=0 go build -trimpath -o bin/tarn-lab ./cmd/tarn-lab
+	CGO_ENABLED=1 go build -trimpath -o bin/tarn-sql ./cmd/tarn-sql
 
 # If the usual ports are taken: make demo ARGS='--port-base 19092'
 demo: build
@@ -69,10 +62,6 @@ e2e = TARN_TEST_BINARY=$(CURDIR)/bin/tarn go test -v -count 1 -timeout 1h $(1) $
 test-long: build tools
 	TARN_TEST_LONG=1 $(call e2e,./test/long)
 
-# Stock clients' transactions under random faults and restores, for half an hour.
-test-transactions: build tools
-	TARN_TEST_LONG=1 $(call e2e,./test/restore -run 'ExactlyOnce|OfAnotherShape')
-
 # 200 brokers and 40 compactors, under faults. It needs root, and a machine of 32 cores and 128 GiB to itself.
 test-fleet: build
 	TARN_TEST_FLEET=1 $(call e2e,./test/fleet)
@@ -103,7 +92,7 @@ modules:
 
 # The slowest come first. tarn-COMMIT is an earlier release, from which a cluster can be upgraded.
 TOOLS = .tools/jvm/installed .tools/engines/installed .tools/clients/installed .tools/bin/moto_server \
-	.tools/rest-catalog/installed .tools/helm/helm .tools/emulators/installed .tools/estate/installed .tools/postgres/installed \
+	.tools/estate/installed .tools/postgres/installed \
 	.tools/json-sets/installed .tools/bin/tarn-0abc5be .tools/bin/tarn-ea5e78b .tools/bin/tarn-ed0a052 .tools/bin/kcat .tools/bin/chromium \
 	.tools/bin/etcd .tools/bin/gofakes3 .tools/bin/promtool .tools/bin/kubernetes-validate
 
@@ -118,9 +107,6 @@ all-tools: $(TOOLS)
 .tools/jvm/installed: scripts/install-jvm-engines $(wildcard test/interop/jvm/*)
 	scripts/install-jvm-engines
 
-.tools/rest-catalog/installed: scripts/install-rest-catalog test/publish/pom.xml test/publish/Server.java
-	scripts/install-rest-catalog
-
 .tools/json-sets/installed: scripts/install-json-sets test/interop/json_sets.py
 	scripts/install-json-sets
 
@@ -130,9 +116,6 @@ all-tools: $(TOOLS)
 
 .tools/estate/installed: scripts/install-estate test/estate/programs/pom.xml
 	scripts/install-estate
-
-.tools/emulators/installed: scripts/install-emulators
-	scripts/install-emulators
 
 .tools/postgres/installed: scripts/install-postgres
 	scripts/install-postgres
@@ -164,9 +147,6 @@ all-tools: $(TOOLS)
 	python3 -m venv .tools/kubernetes
 	.tools/kubernetes/bin/pip install --quiet --requirement $<
 	mkdir -p $(@D) && cp .tools/kubernetes/bin/kubernetes-validate $@
-
-.tools/helm/helm:
-	GOBIN=$(CURDIR)/$(@D) go install -trimpath helm.sh/helm/v4/cmd/helm@v4.3.2
 
 .tools/bin/promtool:
 	scripts/install-prometheus

@@ -43,16 +43,3 @@ where we had hoped for three. On Larkfield's own shape it is ten, but that would
 - The last events of a run did not reach the table in 30 s. An idle task hears of a commit only when its poll ends, which
   `offset.flush.interval.ms` bounds at a minute. It is now a second.
 - Not tried: producers that compress, which would shrink the replicas; Avro; a newer JDK; higher rates.
-
-## The last comparison
-
-Kafka 4.4 with three replicas and the Iceberg sink for Kafka Connect, on one machine, at 150,000 JSON events/s over 48 partitions, which suits Kafka best.
-Medians of three alternating runs of `bench/kafka/all`, **from before acknowledgements waited for the transcript**. No other system on an object store was measured.
-
-| | Tarn | Kafka and the sink |
-|---|---|---|
-| Events a core-second | **67,000** | 23,000 |
-| Send to consume, p99 | 432 ms | 690 ms, or **68 ms** for twice the CPU |
-| Table lag | **8.5 s**, and none through `live` | 14.3 s |
-| Bytes kept for each event | **125** | 78 in the table, and 2,080 in replicas |
-| Replay beside live traffic, events/s | 114,000, or 940,000 with a spare broker | **4,400,000** |

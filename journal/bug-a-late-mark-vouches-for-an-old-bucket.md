@@ -21,8 +21,3 @@ The sweep, a backup or `tarn upgrade` would have had to try again. Such a mark n
 **The second listing made marks too late on a slow store.** At 2 s a request, they no longer fitted into their 5 s. A starting node then got no answer, and its copy took the bucket's place
 (`TestANodeOnASlowStoreKeepsACopyFromTakingTheBucketsPlace`). And lost copies added up (`TestANodeOnASlowStoreMakesUpForTheLostCopiesOfAMark`). Both tests pass on the code from before the fix.
 An answer now has 8 s, and a mark for lost copies a minute. So a node starts 3 s later if the one that has taken its knock cannot mark. [That has since changed](bug-a-copy-beside-a-node-that-cannot-mark.md).
-
-## A second look before refusing
-
-The simulation once hid the newest segment for a second, just as both compactors started. Each found it missing, waited in vain for a node to vouch for the bucket, and stopped after the segment was back.
-A node now looks again before it refuses. A segment that is still missing then stops it as before, so the simulation can still meet that.

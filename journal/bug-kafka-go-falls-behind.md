@@ -9,6 +9,3 @@ After 21 s, 168 of 1,000 were acknowledged, and the latest had taken 17 s. There
 
 **Still open.** A batch has to stay open for as long as an acknowledgement takes, and then wait for its own, so this client does not reliably meet the promise of one second. A broker cannot make it send more at once.
 `TestAKafkaGoWriterKeepsUpAndIsAcknowledgedWithinASecond`, in `test/sim`, is expected to fail. It sends batches as kafka-go does, and also checks that the advised timeout keeps up.
-
-**After claims** an acknowledgement takes 100 to 200 ms, and the advice is 300. At 2,000 events/s the p99 was 434 ms on one partition and 581 on 200, so this client can now keep the promise, and the test demands that.
-With 50 ms it still falls behind, as it must with any answer that takes longer. The broker [now says so](stalled-producers.md#naming-the-ceiling).

@@ -17,5 +17,3 @@ The limit is in the client, five requests for each address, and a request cannot
 | More ports on each broker | Firewalls, load balancers and Kubernetes services pass only the one. A partition that is sent to a closed port stops, which is worse than slow |
 | Other spellings of an IP address, such as `0x7f.0.0.1` | Resolvers differ in what they take, and certificates do not match them. The same risk |
 | A host name in other mixes of upper and lower case | The safest, but it does nothing for brokers that are known by IP address, and a proxy that routes by name may not ignore case |
-
-**Later,** the last of these was built, with a safer spelling and a way back: see [librdkafka-connections](librdkafka-connections.md#before-210). Only TLS to an IP address, or through a proxy that ends it, is still slow.

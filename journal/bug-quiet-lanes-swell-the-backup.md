@@ -14,6 +14,3 @@ these runs left 3,900 to 4,900 entries in 22 lanes, which had begun together.
 
 **What the fix broke.** With no compactor each such checkpoint adds a spill, and an independent tester showed that a topic which is written in bursts was then refused up to four times sooner.
 None is now made once the lane has a thirty-second of `--max-backlog`: `TestQuietLanesCheckpointsTakeLittleOfTheBacklog`.
-
-**Again, with bands.** The same test later kept 850 kB besides its backups, where other runs kept 190. A band's spills share an object with its producers, so those of its last checkpoint stayed for a day after they were folded.
-A quiet band is now checkpointed once more when its tables have all its spills, if that is within the two minutes for which its sequencer keeps it. The object then had 38 kB in both of two runs.

@@ -1,7 +1,7 @@
 # The whole fleet on one machine
 
 **The problem.** Fixes that each passed on a few nodes brought down 240. `make test-fleet` runs 200 brokers, 40 compactors, 20 store nodes, 20,000 partitions and 600 producers in three zones, on 32 cores.
-**It still fails.** The tests have their first rates and links again, and [the last section](#with-claims-and-bands) says how far they were missed until nodes could tell that they are [short of processors](short-of-processors.md). The sections before it are about the write path without claims, for which the tests had been eased.
+**It still fails.** The tests have their first rates and links again, and [the last section](#with-claims-and-bands) says how far they are missed. The sections before it are about the write path without claims, for which the tests had been eased.
 
 Every figure is from one run. *Busy* runs shared the machine with other work, at a load of 100 to 400. *Quiet* ones had it to themselves.
 
@@ -100,20 +100,3 @@ On smaller clusters, with default settings:
 | `spray`: 8 brokers, 75,000 events/s, 1,000 partitions, with no relay | p50 362 ms, p99 655, and 12,400 events a core-second |
 
 `test/sim` holds 24 brokers in three zones to the same times and shares, stalled and starved.
-
-## Full size on quiet cores
-
-Two runs of each test, with log lines added and nothing else changed. The second of each has [knocking](knocking.md) and quicker findings of stuck calls, which should matter only during the hang. In brackets are the seconds for which the host kept the cores waiting.
-
-| Test | Late, where 1% is allowed | |
-|---|---|---|
-| Stalls | 10.8% (141), **0.86%: passes** (8) | |
-| A hung store node | 9.7% (18), 1.7% (3) | No second of the hang had over 1.5% late. The late ones begin at second 61, with the narrowing and the replay |
-| Narrow links | 44% (4), 31% (3) | About 85% of the events were carried. 5 to 40% are late before the replay begins, so smaller fleets flattered us |
-
-Overload ran only with 50 brokers on ten cores of a full machine. It kept 96% of its goodput, but 66% of events were late afterwards, and a table lagged by 106 s.
-
-**The wait after the load** is the checker's reading back of 10M events, through all 200 brokers. It took 27 to 100 s, after tables and consumers had caught up. A few brokers take that long for 10,000 events in 20 partitions, and we do not know why.
-So runs that had been ended at 180 s were probably only slow: the one that passed took 201 s. We guessed at narrowing, but the reading is as slow once lanes are at rest.
-
-**To try next.** Each step of narrowing makes 2 to 3% of a second's events late, and is meant to stay under 1. It also began in a cluster that was falling behind on its links, and had to be undone.

@@ -72,28 +72,3 @@ Segments are about 490 of the PUTs, or $6,400. The second run led us to a leak. 
 
 The stand-in draws each request's wait by itself, except in `spells`. If S3's slow requests come together more than that, twins gain less. Only a run on S3 can tell.
 Twins also double what brokers upload.
-
-## After claims: a reserve for the full pace
-
-The fleet's shape should acknowledge in 210 / 330 ms (p50 / p99), and 215 / 350 in zones. It took 250 / 433, because a cold cluster has many writers, each of which could afford a flush only every 200 ms.
-We had blamed producers whose five requests were in flight. That was wrong: the path took 120 ms, the linger 25 and the flush 100.
-
-- A busy broker's reserve is now 6,000 PUTs a day, or 90 cents a month. The first half buys the full pace until the routing has narrowed, and the second buys twins.
-- The allowance is 1,200 PUTs for a GiB. With 512 only a writer that was nearly full could afford the pace, and zones and spare capacity leave most half full. The pace itself caps the bill, so 24 writers at the peak cost what they did, and 48 cost 85% more.
-- Bytes earn the cluster's allowance too. franz-go's 3 MB/s in a few large batches had been paced as a trickle.
-
-`bench/shape --seconds 28 --warm-up 10`, with and without `--zones`, side by side on an idle machine of 32 cores. `dca74fee` and `67178915` took turns, three times. These runs are all cold, so they show the reserve alone.
-
-| | Send to ack | Send to consume | PUTs a second | Events a core-second |
-|---|---|---|---|---|
-| Before | 254 / 442; 250 / 433; 248 / 396 | 252 / 441; 248 / 430; 246 / 394 | 241 | 19,700 to 24,400 |
-| **With the reserve** | 189 / 343; 187 / 310; 185 / 326 | 187 / 340; 185 / 308; 183 / 322 | 446 | 16,600 to 18,700 |
-| Zones, before | 261 / 442; 250 / 427; 251 / 443 | 349 / 547; 336 / 524; 340 / 535 | 201 | 18,000 to 23,500 |
-| **Zones, with the reserve** | 186 / 318; 185 / 349; 182 / 299 | 276 / 420; 275 / 441; 272 / 406 | 351 | 15,600 to 17,800 |
-
-One run of the six misses its p99, by 13 ms. **The cost,** while the cluster is wide, is a third more CPU and 1.8 times the catalog's transactions. An overloaded broker does not draw on the reserve.
-
-One run of 170 s each at `37551a01` gave 188 / 302 to the ack and 187 / 309 to the consumer, and in zones 186 / 295 and 278 / 413. By their last 40 s they had narrowed to 73 and 79 segments a second, and a usual second's events
-reached consumers in 193 / 306 and 282 / 399. That is about seven writers, which still draw a little on the reserve: by the allowance alone they would flush every 115 ms. No run has outlasted the reserve.
-
-**A flush of 50 ms misses its aim** of 165 / 250. With `--flush-after 50ms --puts-per-gib 2400`, one cold run of 28 s gave 169 / 295, for 737 PUTs a second. We have not looked for the cause.

@@ -48,9 +48,3 @@ A background call of 256 KiB or more, and three times the node's mean, now also 
 At first the size alone decided. That took in nearly all of a compactor's reads, and at the peak compactors refused 141 hedges a second; we did not measure how many for this reason.
 On 100 brokers with narrow links, background bytes were 10.9% by the size alone, and 17.1% with the mean, on a far busier machine. That is over the limit again, and one run each.
 Segments and the tail's GETs are left out, since events wait for them.
-
-## A full way from the store
-
-The rest of those bytes were brokers' hedges of replays' reads: 847 MB beside 2,859. On a link that drops packets a hedge often wins, and is then paid back.
-A store is slow before its reply begins, and a link after. So while two bodies are coming in slowly, no background read is hedged and no read gets a twin.
-On 36 brokers, background bytes fell from 19.3% to 14.1%, in one run each, together with slower loads for replays.

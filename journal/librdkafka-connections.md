@@ -59,28 +59,3 @@ eight partitions on each. A grant counts partitions to a connection, and not con
 
 **What went wrong.** One refused batch made the first producer ask for Metadata, but the second had not settled after 20 s. librdkafka asks only about the topic that was refused.
 Refusing each partition once was no better, since the refusals queued behind batches that waited for the store. Now all are refused for 400 ms, which gets round every topic.
-
-## After claims
-
-Acknowledgements became three times as quick, so we asked whether aliases still pay. They do: with 5,000 events/s over 2,000 partitions, a release that was shown none wrote 920 a second. So they stay, and `connections=` with them.
-
-What was left was the start. A trace of the client showed two causes.
-
-- **The aliases were undone at once.** The producer got its id from a spare, and later asked it for Metadata. That connection had never produced, so it gave the plain list, twice in a row. Asking for an id now counts as producing.
-- **Each step took 1.5 s, and there were three.** A connection is now judged after 300 ms and 15 requests, and a step is 32 times. If a batch has had several events, there is only one step.
-
-Over 100 topics of 10 partitions, the p99 is under 1 s from the third second, and was from the tenth. **The cost:** a slow producer that starves gets up to four times the threads in its first step.
-And after an outage, 600 producers could be granted 300,000 connections before a broker saw any. So each grants 512 a second.
-
-**Wrong guesses.** One was that five partitions to a connection, each with its own place in the window, would beat eight. Over 200 partitions at 5,000 events/s, the client then took 14.2 s of CPU and not 1.8,
-and the p99 was 884 ms and not 623. It seems to spin while its window has room and a partition waits for its answer. With six or seven the p99 was 1,131, with ten 791 and with twelve 6,915, in one run each on a busy machine. The run over 100 topics had five.
-The other was that refusing for 150 ms and not 400 would shorten the start. In four runs each on a busy machine the longest waits were 1.5 to 2.5 s, against 1.5 to 2.3.
-
-## Before 2.10
-
-Such a release compares addresses as text, and has a parser of its own, which passes over anything between `]` and the port. So `[10.0.0.7]#3` is a new broker to it, and the same host to its resolver.
-With TLS it looks for the whole text in the certificate, so there the aliases differ in the case of a name's letters. [Earlier](bug-librdkafka-crawls.md) we refused such spellings, because a partition at an address that fails would stop.
-So they are on trial: unless the producer comes through a second connection within 3 s, it gets the plain list for five minutes.
-It also never forgets an id. Our first ids named their broker, so each move of lanes would have left it more threads and file descriptors. Now the ids stay, and their addresses change.
-
-kcat's librdkafka 2.0.2 wrote 300 partitions in 61 flushes, and now needs under 25, also over TLS to a name. Behind a proxy that ends TLS the trial fails, and it takes 62 and about 5 s more. TLS to an IP address is as slow as it was. Only 2.0.2 and 2.6.1 were run.

@@ -1,7 +1,5 @@
 # No transactions
 
-[Transactions](transactions.md) has replaced this decision.
-
 ## The problem
 
 Kafka's transactions let a producer write to many partitions, and commit a group's offsets, all or nothing. Kafka Streams' exactly-once mode

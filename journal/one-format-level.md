@@ -86,21 +86,6 @@ Its source shows another way out: `retryBatch` fails an idempotent batch at once
 No broker answers between the old process's end and the new one's start, so Tarn cannot hide that. The manual's settings for Sarama now raise `Metadata.Retry`, and the test of the upgrade uses them.
 The tests of killed brokers keep the default. A Sarama program with the earlier manual's settings can get errors, for events that may or may not be stored, in this one pause.
 
-## A fenced broker could still read
-
-On a starved machine the chaos run failed once: a broker said that a partition ended at 7, after it had reached 8. The logs were not kept, so the cause was found by reading, and is not proven for that run.
-The fence stops writes alone. A broker that was paused serves until its watch shows the new level. It reads its lane's keys afresh before it gives an end, but the upgrade had deleted them, and new entries go to the band's.
-Held in that moment, all three earlier releases gave the end that they remembered, or 0. They also told a consumer that was further on that it was out of range, which resets its position.
-
-Those programs cannot be changed, so the catalog must make their reads fail. Only the last option was built.
-
-- To wait until the old brokers have left proves nothing: a paused one loses its announcement too.
-- One undecodable topic would stop ListOffsets, but no fetch.
-- A key `entry/<lane>/moved` lies in every range of entries that they read, and they cannot parse it. They answer `NOT_LEADER_FOR_PARTITION`, and clients go elsewhere.
-
-The keys are written before any entry is deleted. They add a commit for every 64 lanes to the pause, so 16 at 20,000 partitions in full lanes (not timed), and they stay for good.
-Lanes that are given out later have none, and no backup keeps them. So a broker is not covered that also sleeps through a restore, or that learns of a new partition before it learns of the upgrade.
-
 ## Wrong guesses
 
 - librdkafka seemed to lose one to five events across the pause, in 4 of 18 runs. Its debug log showed them delivered, without an error and without an offset. The old broker had

@@ -89,8 +89,3 @@ One more run had small sockets alone, beside 240 other nodes that stopped it for
 - **Still open.** At 30,000 a broker with twice a peer's events had uploads of 289 ms against 116, and was avoided, before anybody waited for it. Excusing every broker whose traffic is a little above its usual would also excuse sick ones, and was not tried.
 - **Full cores, in the model.** With 2.5 s of memory and four times the cost for older events, goodput is 21 to 62% in nearly every overload. The limit comes some twenty seconds after the overload, when consumers have left memory.
   Cutting while they catch up, a lower floor, and cutting in every round all left the first 50 s under 65%. The limit has to come sooner, perhaps from the age of what consumers read beside the age of the memory.
-
-## No cut for consumers that wait for the store
-
-At 4.5M events/s on separate machines, about twelve brokers cut their windows to a third of what they were offered, for minutes, with commits at 140 ms and an eighth of their cores busy.
-Their consumers were catching up from table files, and gained nothing. So cutting whatever the delay now needs the broker to be short of processors. The model's tests pass as before. It was not run on real processes.

@@ -39,19 +39,3 @@ Where there is a spare broker, a long replay [goes there instead](replay-on-spar
 
 On links of 56 Mbit/s the allowance is no limit at all. [A patch](pacing-replay-yield.patch) halves a replay's rate after three slow commits in a row. It works in a model. On 100 brokers it did not help:
 5.6% of events were late with it, and 2.7% without, and the replay was as fast. That is one run each, and the machine was far busier in the first.
-
-## Below the link's queue
-
-TCP keeps a link's queue full, and the small flows beside it then lose packets. The replay's own connection shows that within a round trip, as no commit does.
-So a writer has the kernel pace a connection that began over 15 s behind. The rate doubles from 1 MiB/s until round trips are 12 ms above their least, and then hovers there. At 256 MiB/s it is lifted, which takes under a second on a wide link.
-
-| 36 brokers on 56 Mbit/s, one run each | Late | The worst second's p99 |
-|---|---|---|
-| Before | 18.5% | 8.1 s |
-| Paced replies (and quicker flushes, which were not measured apart) | 6.9% | 3.3 s |
-| Loads follow that rate too, and [are not hedged](hedging.md#a-full-way-from-the-store) | 1.8% | 1.8 s |
-
-Over half of what was then late came in the replay's first four seconds, so a writer's loads now also begin at 1 MiB/s. One run was cut short. In the next, acknowledgements had a p99 of 949 ms during the replay and 903 before, and the replay took 56 s.
-**The test still failed:** 2.0% of events were late, probes were 3.3% of requests, and background was 15.3% of the bytes.
-
-**The cost.** The second row's replay took 40 s, and the first's 22. One consumer's narrow link also lowers the allowance of other replays on that broker, though never below 2.25 times their lanes.

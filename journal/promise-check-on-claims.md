@@ -18,9 +18,9 @@ It has 53 scenarios. Ten are new, and have three zones. The load is some hundred
 
 ## What broke
 
-No scenario of the last run was played again. What became of [41, the stall](faults-around-a-restore.md) and [44](failed-sequencers.md) is told apart.
+None of these is fixed, and no scenario of the last run was played again.
 
-**Promise 47.** In `overload`, a broker with `--memory-mib 1024` reached 1,098 MiB. With seed 6311 it had reached 805. [The cause was found later](hard-memory-limit.md).
+**Promise 47.** In `overload`, a broker with `--memory-mib 1024` reached 1,098 MiB. With seed 6311 it had reached 805. The cause is not known, and lack of processors is no excuse for it.
 
 **Promise 41.** After a restore, a table went back from 40,335 rows to 38,951, for at least 36 s. The lost snapshot was first seen 1.1 s before the old catalog's last acknowledgement.
 Promise 83 lets a restore lose a table's last second, but 41 makes no such exception.

@@ -46,15 +46,3 @@ We do not know what held up the second run. A p99 of two seconds is a few dozen 
 
 - We meant to leave every spare unpaced. But on the fleet an unpaced replay had hurt through the *machine's* network, with twenty brokers on each. So spares on machines with no writer are preferred, and one beside a writer keeps the pace.
 - A spare that sent Java a backlog was judged slow and taken out of the routing. Its only client was taking all that it could, and the kernel's round trips and lost packets showed that. Connections whose client has no room are now left out of that signal.
-
-## Two million events a second: missed
-
-    STORE_IN=/dev/shm bench/run --brokers 12 --compactors 3 --no-sql -- --workload json-only --rate 300000 --partitions 240 --producers 60 --duration 38s --no-tables --untimed
-
-replays 19 s of a topic of 100,000 events/s. On 32 quiet cores nine runs gave 0.30 to 1.32M a second. The producers' p99 moved by −20 to +22%, over so few seconds that it shows nothing.
-
-The slow runs are near the writers' pace. We guessed that some partitions had seemed under 15 s old and stayed behind, so a replay now takes along all of its fetch that is 5 s old.
-**That showed no gain**: 0.96, 0.53 and 0.45M, alternately with 0.55, 0.32 and 0.88M. We did not find the cause. Whole connections may stay, since 19 s is close to the threshold.
-
-The fast runs are at what one spare can do for so short a backlog. In simulated time, with free CPU and two consumers of 1 GB/s, it gave 1.3 to 2.6M, and its first 0.2 to 0.5 s went on the index, footers and pages.
-A backlog of minutes, over several spares, has not been measured.

@@ -47,6 +47,3 @@ Of each time, 32 s are the two fixed waits.
 - Entries are read at no one revision, so that a backlog can take any time. One that was committed meanwhile was newer than its image, which the decoder refuses. Only tests under load showed it.
 - A backup's anchor seemed as good as any. But a backup has no producers from before its checkpoints, so a restore that had lost those lacked an entry. Entries are now copied after each backup.
 - We meant to leave a hole where both copies of an image are lost. Its entries are still claims, so they are taken from the anchor before, if they lead to the band's known head.
-- The simulation looked for stranded claims in the lost catalog's era, and one seed in 5,000 had holes that it had not foreseen. All nodes had been killed between two claims' PUTs,
-  and the catalog was lost before an image had the next era. A restore knows only its image's era, so it rightly skipped offsets that nobody had been given.
-  The simulation now looks in that era. It still allows no hole at an offset that the catalog had given out.

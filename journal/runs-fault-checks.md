@@ -545,7 +545,7 @@ These come from Jepsen's reports on Bufstream, Redpanda, NATS and etcd, and from
 | A watch drops changes, or brings old ones | `TestMirrorShowsOnlyTrueStatesInOrderWhateverItsWatchDoes`, `TestAFetchNeverGoesPastTheEndThatItReports` |
 | A catalog leader wakes from a pause and answers from the past | `TestCallsAndWatchesLeaveAPausedLeader` |
 | A data race shows only under faults | `make test-all` runs the simulation and `tarn chaos` with the race detector |
-| A transaction is lost, or ended by an earlier one's request | Tarn had none then. Now: `TestTransactionsAreWholeInSimulation` |
+| A transaction is lost, or ended by an earlier one's request | Tarn has none: `TestTransactionalProducerIsRefused` |
 
 ## Fuzzing
 

@@ -232,10 +232,3 @@ Except in the simulation, every node was a process of its own, on one machine, u
 | 136 | In a compacted topic an event goes early only for a later one of its key that has been read and verified, or as an old tombstone, and never before `min.compaction.lag.ms`. Its offset is a hole, and all other promises hold for the rest | [compaction](../docs/use/compaction.md) | `tarn load --workload compacted` | not yet tried from outside |
 | 137 | A tombstone outlasts the events that it deletes by `delete.retention.ms`, and no deleted key comes back. *A repair from files that a restore has kept can bring one back* | [compaction](../docs/use/compaction.md) | The same | not yet tried from outside |
 | 138 | Superseded events leave stream and table alike. By default the current files stay under three times the live data. *While one core for each 320 partitions keeps up, and beyond the last minute's events* | [compaction](../docs/use/compaction.md) | The same, with `--scale 1` | not yet tried from outside |
-| 139 | A [transaction's](../docs/use/transactions.md) events and offsets count all or not at all, and a confirmed commit survives the loss of the whole catalog. *Not if the newest images are lost too: their decisions may be undone, in whole or in part* | [transactions](../docs/use/transactions.md) | `tarn load --workload transfers`, and `tarn chaos` | not yet tried from outside |
-| 140 | `read_committed`, `tables` and `live` never show an aborted or undecided event. `live` has a topic's part of each transaction whole, once that is confirmed. *For such events, promises 1, 21, 35 and 36 count from the commit; 21 and 35 also wait for the topic's earlier transactions* | [transactions](../docs/use/transactions.md) | `tarn load --workload transfers`, and `tarn chaos` | not yet tried from outside |
-| 141 | Every transaction ends, within seconds of its timeout, while a broker has the catalog and the store. A fenced producer commits nothing, and a late request has no part in the next transaction | [transactions](../docs/use/transactions.md) | `tarn load --workload transfers`, and `tarn chaos` | not yet tried from outside |
-| 142 | Each group's lag is reported, also with no member left | [groups](../docs/use/groups.md) | Stop a consumer, restart its coordinator, and compare the metrics with the offsets | not yet tried from outside |
-| 143 | `tarn group reset` moves all that it names or nothing, never moves a group with members, and undoes no later commit | [groups](../docs/use/groups.md) | Pause the broker that has the request, and commit through another | not yet tried from outside |
-| 144 | `tarn produce` encodes no line whose fields its schema would drop | [start](../docs/start.md) | Misspell a field | not yet tried from outside |
-| 148 | No table is published while the catalog's stated role can write or delete, as checked every ten minutes. A published snapshot stays readable until replaced, and no commit waits | [catalogs](../docs/use/catalogs.md) | Stop the outside catalog's updates for several grace periods, and query through it | not yet tried from outside |

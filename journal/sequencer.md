@@ -32,8 +32,6 @@ Whatever else makes a sequencer's memory doubtful (a new era, a swept segment, a
 | One broker cannot reach the others | 2.6 s, for all, as long as that lasts | Under 45 a minute |
 | Every PUT takes 0.2 to 2 s, and the catalog up to 0.5 s, for three minutes | 4.7 s | At most 3 |
 
-[Several of these have since been shortened](failed-sequencers.md).
-
 **This is the price:** zones share a sequencer's failures, and brokers that are cut off from each other, but not from the catalog, slow each other down.
 
 ## Wrong guesses
@@ -67,7 +65,7 @@ Claims still wait while a checkpoint's images are taken: some 30 ms of a core fo
 ## What the simulation found
 
 `TestPromisesHoldThoughSequencersFailAndTheCatalogIsLost` ran on some 700 seeds. It found images that could not be read back, and a restore that skipped more offsets than a stranded claim had given out.
-Three failures were left, which [were followed up later](faults-around-a-restore.md). None repeats reliably, since a seed does not fix the order of goroutines.
+Three failures are left, and the first is not explained. None repeats reliably, since a seed does not fix the order of goroutines.
 
 | Seed | After the restore |
 |---|---|

@@ -35,8 +35,3 @@ Probes that are younger than the fastest recent answer no longer count: none in 
 | `capped`: 2 MiB/s | `catalog` | 13.4 s. **The drill failed**: events were late until 6.5 s after the start. The machine's load average was over 200, and a broker and another compactor were avoided for real pauses |
 
 An earlier run of `slow-cpu` and `capped`, three clusters at once on an overloaded machine, also had late events in all three. At this load a compactor with many cores may keep up on a fifth of them, so the pinned trial is the harder test.
-
-## Busy is not slow
-
-In [the peak](peak-on-claims.md) all seven verdicts on compactors were for `fold`, with waits of 1.5 to 2.5 s. Four compactors shared four cores and used half a core each, and their rounds fell together.
-Of one such machine's 1,029 rounds, only one took over 8 s. So the floor is now 4 s, and not 1.5. No cluster has been run with that: all figures in the other entries are from before it. **The cost:** a compactor that only this gauge finds is avoided 2.5 s later. The pinned trial was not run again.

@@ -47,5 +47,5 @@ By itself it ends the failed admin calls (0 of 8, with the same two librdkafka c
 admin change, and once for each connection and topic that is newer than it.
 
 - A commit or deletion that a proxy or the network holds back, while the broker is never away, is carried out as in Kafka. Only a member's old connection is still refused.
-- After a pause of over two seconds all of a broker's clients reconnect. So they do after one of 1.25 s that cost the lease: if the other broker then died, that had passed for a stall of the catalog.
+- After a pause of over two seconds all of a broker's clients reconnect.
 - A cut-off that no other broker sat out is still not noticed.

@@ -65,7 +65,7 @@ type stall struct {
 	release chan struct{}
 }
 
-var segmentName = regexp.MustCompile(segment.Folder + `[0-9a-f]{2}/g[0-9a-f]{8}-[0-9a-f]{16}-`)
+var segmentName = regexp.MustCompile(segment.Folder + `g[0-9a-f]{8}-[0-9a-f]{16}-`)
 
 func (s *stall) serve(ctx context.Context) {
 	for {

@@ -76,8 +76,6 @@ type dumped live.Table
 func (d dumped) Committed(context.Context, topic.ID) (live.Table, error) { return live.Table(d), nil }
 func (d dumped) Union(context.Context, topic.ID) (live.Table, error)     { return live.Table(d), nil }
 
-func (d dumped) Latest(context.Context, topic.ID) (live.Table, error) { return live.Table(d), nil }
-
 func upload(t *testing.T, store objstore.Store) (table dumped) {
 	var puts errgroup.Group
 	puts.SetLimit(16)

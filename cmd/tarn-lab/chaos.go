@@ -49,18 +49,15 @@ type chaosCmd struct {
 	NoSchemas bool   `group:"Traffic" help:"Register no schemas."`
 	Timeline  string `group:"Traffic" type:"path" placeholder:"FILE" help:"Write each second's rates, latency and table lag to this CSV file."`
 
-	Dir          string `group:"Cluster" type:"path" placeholder:"DIR" help:"Folder for the cluster, which is kept. Default: a temporary one, kept only if something went wrong."`
-	Program      string `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"The tarn program that the nodes run, such as one built with -race. Default: the one beside this program."`
-	MemoryMib    int    `group:"Cluster" default:"2560" help:"MiB of memory that each broker and compactor must stay within."`
-	Brokers      int    `group:"Cluster" default:"4" help:"Brokers."`
-	Compactors   int    `group:"Cluster" default:"2" help:"Compactors."`
-	Catalogs     int    `group:"Cluster" default:"3" help:"Catalog members."`
-	Stores       int    `group:"Cluster" default:"2" help:"Store nodes."`
-	StoreProfile string `group:"Cluster" default:"standard" enum:"none,standard,storm,spells,fast" help:"The store's latency and errors: none, standard, storm, spells or fast."`
-	// Adds the faults of log buckets; there is no measured gain. Off because a cluster has none by default. Turn it on
-	// after a change to how segments are stored. See journal/log-buckets.md.
-	LogStoreProfile string        `group:"Cluster" placeholder:"fast" enum:",none,standard,storm,spells,fast" default:"" help:"Keep the segments in three log buckets with this latency, and make those fail too."`
-	Grace           time.Duration `group:"Cluster" default:"10s" help:"How long replaced files are kept. Short, so that pauses outlast sweeps."`
+	Dir          string        `group:"Cluster" type:"path" placeholder:"DIR" help:"Folder for the cluster, which is kept. Default: a temporary one, kept only if something went wrong."`
+	Program      string        `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"The tarn program that the nodes run, such as one built with -race. Default: the one beside this program."`
+	MemoryMib    int           `group:"Cluster" default:"2560" help:"MiB of memory that each broker and compactor must stay within."`
+	Brokers      int           `group:"Cluster" default:"4" help:"Brokers."`
+	Compactors   int           `group:"Cluster" default:"2" help:"Compactors."`
+	Catalogs     int           `group:"Cluster" default:"3" help:"Catalog members."`
+	Stores       int           `group:"Cluster" default:"2" help:"Store nodes."`
+	StoreProfile string        `group:"Cluster" default:"standard" enum:"none,standard,storm,spells,fast" help:"The store's latency and errors: none, standard, storm, spells or fast."`
+	Grace        time.Duration `group:"Cluster" default:"10s" help:"How long replaced files are kept. Short, so that pauses outlast sweeps."`
 	// Puts TLS, logins and lent keys under faults; what more that finds was not measured. Off because it costs about
 	// 15% of the events a core-second. Turn it on after a change to any of them. See journal/tls.md.
 	Secure      bool   `group:"Cluster" help:"Run with TLS, logins and lent keys, as 'tarn up --secure' does."`
@@ -93,7 +90,7 @@ func (c *chaosCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 	report, err := chaos.Run(ctx, chaos.Config{
 		Cluster: up.Config{
 			Binary: cmp.Or(c.Program, tarn), Dir: dir, Brokers: c.Brokers, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
-			Seed: seed, Grace: c.Grace, FreePorts: true, Secure: c.Secure, StoreProfile: c.StoreProfile, LogStoreProfile: c.LogStoreProfile,
+			Seed: seed, Grace: c.Grace, FreePorts: true, Secure: c.Secure, StoreProfile: c.StoreProfile,
 			Flags: map[up.Role][]string{up.Broker: strings.Fields(c.BrokerFlags)},
 		},
 		Load: load.Config{

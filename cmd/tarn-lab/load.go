@@ -19,8 +19,8 @@ import (
 
 type loadCmd struct {
 	command.ClusterFlags
-	Workload string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray,json-only,tenfold,compacted,transfers" help:"Traffic to send: larkfield, surge, crowd, many-tables, spray, json-only, tenfold, compacted or transfers."`
-	Scale    float64       `default:"0.01" help:"Share of the full load, which is 1.5M events/s from 600 producers over 20,000 partitions. For tenfold it multiplies all counts."`
+	Workload string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray,json-only,compacted" help:"Traffic to send: larkfield, surge, crowd, many-tables, spray, json-only or compacted."`
+	Scale    float64       `default:"0.01" help:"Share of the full load, which is 1.5M events/s from 600 producers over 20,000 partitions."`
 	Duration time.Duration `default:"30s" help:"How long to send. The final checks come after."`
 	Seed     *uint64       `placeholder:"N" help:"Seed of the data and the restarts. Default: a new one."`
 
@@ -28,16 +28,11 @@ type loadCmd struct {
 	Producers  int           `group:"Apart from the scale" placeholder:"N" help:"Producers. Each kind of traffic gets at least one."`
 	Partitions int           `group:"Apart from the scale" placeholder:"N" help:"Partitions. Each topic gets at least one."`
 	HotRate    float64       `group:"Apart from the scale" placeholder:"N" help:"Events a second to move to the first topic's busiest key, which has 12,000 at the full load."`
-	Linger     time.Duration `default:"50ms" help:"How long producers gather events for a request."`
 	Zones      []string      `placeholder:"ZONE" help:"Zones, given to the producers and consumers in turn."`
 	Retention  time.Duration `help:"retention.ms of the topics, so that a long run fits a disk. Default: the cluster's."`
 
 	Keys      int    `group:"The compacted workload" placeholder:"N" help:"Keys. Scale 1 is 50,000 updates a second of 10M keys."`
 	KeyChoice string `group:"The compacted workload" default:"even" enum:"even,hot" help:"How updates fall on them: even, or hot, by Zipf's law."`
-
-	// Makes commits quicker, since each image of the transcript has fewer groups to read. Off because a group for each
-	// producer is the harder case. Turn it on to measure a few large applications. See journal/transactions.md.
-	ShareGroups bool `group:"The transfers workload" help:"Have as many producers send offsets to one group as there are partitions."`
 
 	LiveRate    float64  `group:"Analysts" placeholder:"N" help:"More loads of live tables a second, all through one address. Each is timed and checked."`
 	LiveTables  []string `group:"Analysts" placeholder:"TOPIC" help:"The tables that they pick from. Default: all."`
@@ -89,9 +84,6 @@ func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if c.NoTables {
 		config.Iceberg = ""
 	}
-	if c.Workload == "transfers" {
-		return c.runTransfers(ctx, config, log)
-	}
 	if c.Workload == "compacted" {
 		return c.runCompacted(ctx, config, log)
 	}
@@ -100,7 +92,6 @@ func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
 	config.Rate, config.Producers, config.Partitions, config.HotRate = c.Rate, c.Producers, c.Partitions, c.HotRate
 	config.Zones, config.Retention, config.Untimed = c.Zones, c.Retention, c.Untimed
 	config.Grace, config.RequestTimeout, config.FetchBytes = c.Grace, c.RequestTimeout, c.FetchMiB<<20
-	config.Linger = c.Linger
 	config.LiveRate = c.LiveRate
 	config.LiveTables = c.LiveTables
 	config.SmallTopics = c.SmallTopics

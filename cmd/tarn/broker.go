@@ -22,7 +22,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/route"
-	"github.com/tarnhq/tarn/internal/stream/sequence"
 )
 
 type brokerCmd struct {
@@ -45,19 +44,16 @@ type brokerCmd struct {
 	MemoryMib      int           `default:"2560" help:"MiB of memory that the process stays within."`
 	GroupRetention time.Duration `default:"168h" help:"How long a consumer group with no members and no commits keeps its offsets."`
 
-	MaxTransactionTimeout    time.Duration `default:"15m" help:"The longest transaction.timeout.ms that a producer may ask for."`
-	TransactionalIDRetention time.Duration `default:"168h" help:"How long a transactional id that is not used is kept."`
-
 	AutoCreatePartitions int32 `default:"1" help:"Create a topic with this many partitions when a client first uses it, if the ACLs allow that. 0 turns this off."`
 	// A codec saves consumers' bandwidth: three to four times by estimate, not measured. Off because it costs CPU for
 	// each reader, and KafkaJS and kafka-python lack codecs. Set it where bandwidth is dear and all clients have the
 	// codec. See journal/late-consumers.md.
 	FetchCodec string `default:"uncompressed" enum:"uncompressed,gzip,snappy,lz4,zstd" help:"How to compress what consumers fetch from topics with no compression.type: uncompressed, gzip, snappy, lz4 or zstd."`
 
-	WriterEvents      int           `group:"Tuning" placeholder:"N" help:"With --writers auto, the events a second that one writer should take, of 600 bytes each. The least of any broker's counts, and less is planned for once writers have been full below it. Default: 32000 for each core and each 1000 MiB, up to 64000."`
+	WriterEvents      int           `group:"Tuning" placeholder:"N" help:"With --writers auto, the events a second that one writer should take, of 600 bytes each. The least of any broker's counts, and less is planned for once writers have been full below it. Default: 32000 for each core, up to 64000."`
 	FlushAfter        time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
-	MinFlushAfter     time.Duration `group:"Tuning" placeholder:"DURATION" help:"Shortest time between segments. By default it is half of what a PUT takes, from 10 to 50 ms. Shorter costs more commits."`
-	PutsPerGib        int           `group:"Tuning" default:"1200" help:"The most PUTs to spend on segments for each GiB that producers send. More buys shorter flushes and twin PUTs, and so lower latency."`
+	MinFlushAfter     time.Duration `group:"Tuning" default:"50ms" help:"Shortest time between segments, for a fast store or an idle broker. Shorter costs more commits."`
+	PutsPerGib        int           `group:"Tuning" default:"512" help:"PUTs to spend on segments for each GiB that producers send. More buys shorter flushes and twin PUTs, and so lower latency."`
 	SegmentCodec      string        `group:"Tuning" default:"minlz" enum:"minlz,none" help:"Compression of segments: minlz or none."`
 	ReplayMib         int           `group:"Tuning" default:"16" help:"MiB a second that a busy broker replays from table files. Each replay may always go 2.25 times as fast as its partitions are written. An idle broker has no limit, unless it shares its machine with a writer."`
 	Relay             bool          `group:"Tuning" default:"true" negatable:"" hidden:"" help:"Accepted, and does nothing."`
@@ -78,18 +74,18 @@ type brokerCmd struct {
 	workerFlags
 }
 
+// mostBacklog keeps a checkpoint's list of spills within one catalog transaction.
+const mostBacklog = 4000
+
 func (c *brokerCmd) Validate() error {
-	if c.MaxBacklog < 1 || c.MaxBacklog > sequence.MostBacklog {
-		return fmt.Errorf("--max-backlog must be from 1 to %d", sequence.MostBacklog)
+	if c.MaxBacklog < 1 || c.MaxBacklog > mostBacklog {
+		return fmt.Errorf("--max-backlog must be from 1 to %d", mostBacklog)
 	}
 	if c.AutoCreatePartitions < 0 || c.AutoCreatePartitions > topic.MaxPartitions {
 		return fmt.Errorf("--auto-create-partitions must be from 0 to %d", topic.MaxPartitions)
 	}
 	if c.WriterEvents < 0 {
 		return errors.New("--writer-events must not be negative")
-	}
-	if c.FlushAfter < 0 || c.MinFlushAfter < 0 {
-		return errors.New("--flush-after and --min-flush-after must not be negative")
 	}
 	if c.PutsPerGib < 1 {
 		return fmt.Errorf("--puts-per-gib must be at least 1, not %d", c.PutsPerGib)
@@ -100,14 +96,11 @@ func (c *brokerCmd) Validate() error {
 // A writer's events take a third of its cores at most, so that it can bear a surge until spares have been recruited.
 const eventsPerCore, mostWriterEvents = 32_000, 64_000
 
-// Its memory for consumers must hold about two seconds of its lanes' events, from three zones.
-const eventsPerMiB = 32
-
 func (c *brokerCmd) writerEvents() int {
 	if c.Writers == "all" {
 		return 0
 	}
-	return cmp.Or(c.WriterEvents, min(eventsPerCore*runtime.GOMAXPROCS(0), eventsPerMiB*c.MemoryMib, mostWriterEvents))
+	return cmp.Or(c.WriterEvents, min(eventsPerCore*runtime.GOMAXPROCS(0), mostWriterEvents))
 }
 
 func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -134,7 +127,6 @@ func (c *brokerCmd) config(ctx context.Context, log *slog.Logger, w worker) (cfg
 	cfg = broker.Config{
 		RawCatalog: w.catalog, Store: w.store, Engines: engines, DialLookout: route.Dial, DialHelper: w.tls.DialAsNode,
 		SQL: c.SQL, Members: w.catalog.Members, Gatherer: w.admin.Registry,
-		MaxTransactionTimeout: c.MaxTransactionTimeout, TransactionalIDRetention: c.TransactionalIDRetention,
 		MemoryBytes: c.MemoryMib << 20, GroupRetention: c.GroupRetention, AutoCreatePartitions: c.AutoCreatePartitions,
 		ReplayBytesPerSecond: c.ReplayMib << 20, FlushAfter: c.FlushAfter, MinFlushAfter: c.MinFlushAfter, PutsPerGiB: c.PutsPerGib,
 		CheckpointEntries: c.CheckpointEntries, MaxBacklog: c.MaxBacklog, DelegateBytes: c.DelegateMib << 20,
@@ -182,20 +174,17 @@ func (c *brokerCmd) engines() (objstore.S3Config, error) {
 	if accessKey != "" && accessKey == settings.AccessKey {
 		return settings, fmt.Errorf("%s is the broker's own key, which can write; set it to one that can only read, or unset it", engineAccessKeyVariable)
 	}
-	if accessKey != "" {
-		if err := settings.NeedsS3(engineAccessKeyVariable); err != nil {
-			return settings, err
-		}
-	}
 	settings.AccessKey = accessKey
 	settings.SecretKey = os.Getenv(engineSecretKeyVariable)
 	return settings, nil
 }
 
 func (c *brokerCmd) lender(ctx context.Context) (*objstore.Lender, error) {
-	return objstore.NewLender(ctx, objstore.LenderConfig{
-		Store: c.storeFlags.settings(), STSEndpoint: c.STSEndpoint, Role: c.EngineRole, Life: c.EngineKeyLife,
-	})
+	settings := c.storeFlags.settings()
+	if c.STSEndpoint != "" {
+		settings.Endpoints = []string{c.STSEndpoint}
+	}
+	return objstore.NewLender(ctx, objstore.LenderConfig{Store: settings, Role: c.EngineRole, Life: c.EngineKeyLife})
 }
 
 func (c *brokerCmd) self(address string) (route.Broker, error) {

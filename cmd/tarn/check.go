@@ -33,7 +33,7 @@ func (c *checkCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	store, err := objstore.Open(ctx, bucket)
+	store, err := objstore.NewS3(ctx, bucket)
 	if err != nil {
 		return err
 	}

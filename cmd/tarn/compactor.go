@@ -24,7 +24,6 @@ type compactorCmd struct {
 	TrimMib     uint16 `name:"trim-mib-s" default:"32" help:"The same for rewriting the files that DeleteRecords has passed in part. With 0, only whole files are dropped."`
 
 	workerFlags
-	publishFlags
 }
 
 func (c *compactorCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
@@ -34,14 +33,10 @@ func (c *compactorCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 			return err
 		}
 	}
-	outside, err := c.outside(ctx, c.storeFlags.settings())
-	if err != nil {
-		return err
-	}
 	return c.with(ctx, log, func(w worker) error {
 		node := compactor.New(compactor.Config{
-			Name: c.Name, RawCatalog: w.catalog, Store: w.store, Bucket: c.S3Bucket, Secured: w.tls != nil, DialBroker: w.tls.DialAsNode,
-			Publish: outside, Limits: w.limits, Grace: c.Grace, MemoryBytes: c.MemoryMib << 20, BackupEvery: c.BackupEvery,
+			Name: c.Name, RawCatalog: w.catalog, Store: w.store, Bucket: c.S3Bucket, Secured: w.tls != nil,
+			Limits: w.limits, Grace: c.Grace, MemoryBytes: c.MemoryMib << 20, BackupEvery: c.BackupEvery,
 			BackfillBytesPerS: rewriteRate(c.BackfillMib), TrimBytesPerS: rewriteRate(c.TrimMib),
 			ScrubBytesPerSecond: int64(c.ScrubMib * (1 << 20)), ScrubEvery: c.ScrubEvery,
 			Now: w.clock.Now, Past: w.clock.Past, Logger: log, Registerer: w.admin.Registry, Gatherer: w.admin.Registry,

@@ -21,10 +21,6 @@ type consumeCmd struct {
 	// scripts. See journal/bug-consume-never-exits.md.
 	Exit   bool   `short:"e" help:"Stop at the present end of the topic, in place of waiting for more."`
 	Format string `short:"f" default:"auto" enum:"auto,value,text,json" help:"value, text or json. auto is text on a terminal, and value elsewhere."`
-	// Gives the exact bytes, and needs no registry. Off because people cannot read Avro or Protobuf. Turn it on to
-	// copy events. See journal/everyday-commands.md.
-	Raw       bool   `help:"Do not decode Avro and Protobuf to JSON."`
-	Isolation string `default:"committed" enum:"committed,uncommitted" help:"committed, or uncommitted to see open and aborted transactions too."`
 }
 
 func (c *consumeCmd) Run(ctx context.Context) error {
@@ -38,15 +34,7 @@ func (c *consumeCmd) Run(ctx context.Context) error {
 			c.Format = "text"
 		}
 	}
-	consumption := client.Consumption{
+	return brokers.Consume(ctx, os.Stdout, client.Consumption{
 		Topic: c.Topic, Partitions: c.Partition, Group: c.Group, From: c.From, Count: c.Count, StopAtEnd: c.Exit, Format: c.Format,
-		Raw: c.Raw, Uncommitted: c.Isolation == "uncommitted", Remarks: os.Stderr,
-	}
-	// Events that go anywhere but to a file may reach the terminal, and show the progress themselves.
-	if out, err := os.Stdout.Stat(); err == nil && out.Mode().IsRegular() {
-		tally, done := counting("read")
-		defer done()
-		consumption.Tally = tally
-	}
-	return brokers.Consume(ctx, os.Stdout, consumption)
+	})
 }

@@ -3,21 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"net/url"
 	"os"
 	"slices"
-	"sync/atomic"
 
 	"github.com/alecthomas/kong"
-	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tarnhq/tarn/internal/cli/client"
 	"github.com/tarnhq/tarn/internal/cli/command"
-	"github.com/tarnhq/tarn/internal/cli/progress"
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/internal/node/login"
@@ -38,16 +32,10 @@ const (
 
 // storeFlags say where the object store is.
 type storeFlags struct {
-	S3Endpoint []string `name:"s3-endpoint" env:"TARN_S3_ENDPOINT" group:"Object store" placeholder:"URL" help:"Endpoints, each of which serves the whole bucket. Default: the cloud's own. Keys come from TARN_S3_ACCESS_KEY and TARN_S3_SECRET_KEY, or else from the standard chain of the cloud's SDK."`
-	S3Bucket   string   `name:"s3-bucket" aliases:"bucket" env:"TARN_S3_BUCKET" group:"Object store" default:"tarn" help:"Bucket that holds this cluster's objects: NAME in S3, gs://NAME, or abfss://CONTAINER@ACCOUNT.dfs.core.windows.net. Also --bucket."`
+	S3Endpoint []string `name:"s3-endpoint" env:"TARN_S3_ENDPOINT" group:"Object store" placeholder:"URL" help:"S3 endpoints, each of which serves the whole bucket. Default: Amazon S3. Keys come from TARN_S3_ACCESS_KEY and TARN_S3_SECRET_KEY, or else from the AWS SDK's standard chain."`
+	S3Bucket   string   `name:"s3-bucket" env:"TARN_S3_BUCKET" group:"Object store" default:"tarn" help:"Bucket that holds this cluster's objects."`
 	S3Region   string   `name:"s3-region" env:"TARN_S3_REGION,AWS_REGION" group:"Object store" default:"us-east-1" help:"Region of the bucket."`
 	S3CA       string   `name:"s3-ca" env:"TARN_S3_CA" group:"Object store" type:"path" placeholder:"FILE" help:"The store's authorities, if not the system's."`
-
-	// Acknowledges in tens of milliseconds, where the main bucket takes about 200. Off because it needs three more
-	// buckets and raises the store's bill. Set it where producers wait for each answer. See journal/log-buckets.md.
-	LogBuckets   []string `group:"Object store" placeholder:"NAME" help:"Three low-latency buckets in three zones, such as S3 Express's, to hold the segments. Every node and command needs the same ones, and only 'tarn move' changes them."`
-	LogEndpoints []string `group:"Object store" placeholder:"URL" help:"The endpoint of each of those, in the same order. Default: --s3-endpoint, or else Amazon's for the bucket's zone."`
-	LogZones     []string `group:"Object store" placeholder:"ZONE" help:"The zone of each, in the same order. A node reads from the one in its own --zone. Default: the zone ID in the bucket's name."`
 
 	// `tarn up` names its own store with this, so that other ports or a proxy do not make that a copy.
 	S3Aliases []string `name:"s3-aliases" env:"TARN_S3_ALIASES" hidden:""`
@@ -63,26 +51,14 @@ func (f storeFlags) settings() objstore.S3Config {
 		CA:        f.S3CA,
 	}.Config()
 	cfg.Aliases = f.S3Aliases
-	// A list of the wrong length leaves a gap, which objstore.Open refuses.
-	cfg.LogBuckets = make([]objstore.LogBucketConfig, max(len(f.LogBuckets), len(f.LogEndpoints), len(f.LogZones)))
-	for i, name := range f.LogBuckets {
-		cfg.LogBuckets[i].Bucket = name
-	}
-	for i, url := range f.LogEndpoints {
-		cfg.LogBuckets[i].Endpoint = url
-	}
-	for i, zone := range f.LogZones {
-		cfg.LogBuckets[i].Zone = zone
-	}
 	return cfg
 }
 
-func (f storeFlags) open(ctx context.Context, zone string, log *slog.Logger, reg prometheus.Registerer) (objstore.Store, error) {
+func (f storeFlags) open(ctx context.Context, log *slog.Logger, reg prometheus.Registerer) (*objstore.S3, error) {
 	cfg := f.settings()
-	cfg.Zone = zone
 	cfg.Registerer = reg
 	log.Debug("using the object store", "endpoints", cfg.Endpoints, "bucket", cfg.Bucket, "static_keys", cfg.AccessKey != "")
-	return objstore.Open(ctx, cfg)
+	return objstore.NewS3(ctx, cfg)
 }
 
 // catalogFlags say where the catalog is.
@@ -160,78 +136,18 @@ func firmness(parsed *kong.Context, names ...string) int {
 	return unset
 }
 
-// kafkaFlags are for commands that need only a broker, and so can work with a cluster that has no cluster.json.
+// kafkaFlags are for commands that need only the Kafka protocol, and so can work
+// with a cluster that has no cluster.json.
 type kafkaFlags struct {
 	command.ClusterFlags
 	Bootstrap []string `placeholder:"HOST:PORT" help:"Brokers to ask, in place of --cluster."`
-	URL       string   `name:"url" placeholder:"URL" help:"A broker's HTTP port, if that is not where the brokers say."`
-}
-
-// locate takes from a cluster.json only if no flag gives an address, so that no command goes to two clusters.
-func (f kafkaFlags) locate() (b client.Brokers, err error) {
-	if f.URL != "" {
-		if address, err := url.Parse(f.URL); err != nil || address.Host == "" {
-			return b, fmt.Errorf("%q is not a URL, such as http://broker:8080", f.URL)
-		}
-		b.HTTP = []string{f.URL}
-	}
-	if len(f.Bootstrap) > 0 || f.URL != "" {
-		b.Seeds = f.Bootstrap
-		b.Login, err = f.Over(login.Login{})
-		return b, err
-	}
-	info, err := f.Load()
-	b = client.Brokers{Seeds: info.Kafka, Login: info.Security.Login}
-	for _, n := range info.Role(up.Broker) {
-		b.HTTP = append(b.HTTP, n.HTTP)
-	}
-	// A file that was written by hand may list no nodes.
-	b.HTTP = slices.DeleteFunc(append(b.HTTP, cmp.Or(info.Registry, info.Console)), func(address string) bool { return address == "" })
-	return b, err
 }
 
 func (f kafkaFlags) brokers() (client.Brokers, error) {
-	if f.URL != "" && len(f.Bootstrap) == 0 {
-		return client.Brokers{}, errors.New("this command speaks Kafka's protocol, so give --bootstrap beside --url or TARN_URL")
+	if len(f.Bootstrap) > 0 {
+		l, err := f.Over(login.Login{})
+		return client.Brokers{Seeds: f.Bootstrap, Login: l}, err
 	}
-	return f.locate()
-}
-
-// routes is for commands that need only a broker's HTTP port.
-func (f kafkaFlags) routes(ctx context.Context) (client.Routes, error) {
-	brokers, err := f.locate()
-	if err != nil {
-		return client.Routes{}, err
-	}
-	return brokers.Routes(ctx)
-}
-
-// formatFlag has no variable, since TARN_FORMAT is that of `tarn consume` and `tarn sql`.
-type formatFlag struct {
-	Format string `env:"-" default:"table" enum:"table,json" help:"table or json."`
-}
-
-func (f formatFlag) printer() client.Printer {
-	return client.Printer{Out: os.Stdout, JSON: f.Format == "json"}
-}
-
-// working tells a person what takes long, until done.
-func working(what string) (done func()) {
-	return progress.OnTerminal(os.Stderr, func() string { return what })
-}
-
-// counting is working for events. Its tally takes zero for all if that is not known.
-func counting(verb string) (tally func(count, all int64), done func()) {
-	var latest, total atomic.Int64
-	tally = func(count, all int64) {
-		latest.Store(count)
-		total.Store(all)
-	}
-	return tally, progress.OnTerminal(os.Stderr, func() string {
-		count := humanize.Comma(latest.Load())
-		if all := total.Load(); all > latest.Load() {
-			count += " of " + humanize.Comma(all)
-		}
-		return count + " events " + verb
-	})
+	info, err := f.Load()
+	return client.Brokers{Seeds: info.Kafka, Login: info.Security.Login}, err
 }

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
+	"os"
+	"text/tabwriter"
 
 	"github.com/alecthomas/kong"
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,13 +30,10 @@ type limitFlags struct {
 	MaxGroupsMib       uint32 `group:"Limits" default:"256" help:"MiB of consumer groups in the cluster, with their members, offsets and metadata."`
 	MaxLayoutsMib      uint32 `group:"Limits" default:"128" help:"MiB that describe the columns of all tables."`
 	MaxTopics          uint32 `group:"Limits" default:"20000" help:"Topics in the cluster."`
-	MaxPartitions      uint32 `group:"Limits" default:"500000" help:"Partitions in the cluster."`
+	MaxPartitions      uint32 `group:"Limits" default:"200000" help:"Partitions in the cluster."`
 	MaxACLs            uint32 `group:"Limits" name:"max-acls" default:"200000" help:"ACLs in the cluster."`
-	MaxNewProducers    uint32 `group:"Limits" default:"1500000" help:"Times in ten minutes that one user's producers may start on a partition, through one broker."`
+	MaxNewProducers    uint32 `group:"Limits" default:"500000" help:"Times in ten minutes that one user's producers may start on a partition, through one broker."`
 	MaxUserPercent     uint8  `group:"Limits" default:"25" help:"The part of each limit for the cluster that one user may take."`
-
-	MaxTransactionalIDs uint32 `group:"Limits" name:"max-transactional-ids" default:"100000" help:"Transactional ids in the cluster."`
-	MaxOpenTransactions uint32 `group:"Limits" default:"20000" help:"Open transactions in the cluster. One counts once more for about every 128 of its partitions."`
 }
 
 func (f limitFlags) guard(cat *catalog.Etcd, log *slog.Logger, reg prometheus.Registerer) *limit.Guard {
@@ -44,7 +41,6 @@ func (f limitFlags) guard(cat *catalog.Etcd, log *slog.Logger, reg prometheus.Re
 		SchemaBytes: int64(f.MaxSchemasMib) << 20, GroupBytes: int64(f.MaxGroupsMib) << 20, LayoutBytes: int64(f.MaxLayoutsMib) << 20,
 		SubjectVersions: int64(f.MaxSubjectVersions), Topics: int64(f.MaxTopics), Partitions: int64(f.MaxPartitions),
 		ACLs: int64(f.MaxACLs), NewProducers: int64(f.MaxNewProducers),
-		TransactionalIDs: int64(f.MaxTransactionalIDs), OpenTransactions: int64(f.MaxOpenTransactions),
 		UserPercent: int64(f.MaxUserPercent), Unshared: append([]string{access.Anonymous}, f.SuperUser...),
 		Space: cat.Space, Logger: log, Registerer: reg,
 	})
@@ -86,10 +82,7 @@ func lastingly(ctx context.Context, member *cluster.Cluster, store objstore.Stor
 	return backup.Keep(ctx, member, store, log)
 }
 
-type limitsShowCmd struct {
-	formatFlag
-	visitFlags
-}
+type limitsShowCmd struct{ visitFlags }
 
 func (c *limitsShowCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context) error {
 	return c.visit(ctx, log, parsed, func(member *cluster.Cluster, _ objstore.Store) error {
@@ -97,12 +90,15 @@ func (c *limitsShowCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.
 		if err != nil {
 			return err
 		}
-		return c.printer().Print(users, func(table io.Writer) {
-			fmt.Fprintln(table, "USER\tTOPICS\tPARTITIONS\tLAYOUTS KIB\tSCHEMAS KIB\tGROUPS\tGROUPS KIB")
-			for _, u := range users {
-				fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\n", cmp.Or(u.User, "(unknown)"), u.Topics, u.Partitions, u.LayoutBytes>>10, u.SchemaBytes>>10, u.Groups, u.GroupBytes>>10)
+		out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(out, "USER\tTOPICS\tPARTITIONS\tLAYOUTS KIB\tSCHEMAS KIB\tGROUPS\tGROUPS KIB")
+		for _, u := range users {
+			if u.User == "" {
+				u.User = "(unknown)"
 			}
-		})
+			fmt.Fprintf(out, "%s\t%d\t%d\t%d\t%d\t%d\t%d\n", u.User, u.Topics, u.Partitions, u.LayoutBytes>>10, u.SchemaBytes>>10, u.Groups, u.GroupBytes>>10)
+		}
+		return out.Flush()
 	})
 }
 

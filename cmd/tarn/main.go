@@ -25,17 +25,14 @@ type cli struct {
 	// Everyday use.
 	Status  statusCmd  `cmd:"" group:"everyday" help:"Show the state of every node."`
 	Node    nodeCmd    `cmd:"" group:"everyday" help:"Show which nodes are avoided and why, or drain one."`
-	Topic   topicCmd   `cmd:"" group:"everyday" help:"Create, list, describe, alter or delete topics."`
+	Topic   topicCmd   `cmd:"" group:"everyday" help:"Create, list, describe or delete topics."`
 	Produce produceCmd `cmd:"" group:"everyday" help:"Write lines to a topic."`
 	Consume consumeCmd `cmd:"" group:"everyday" help:"Print the events of a topic."`
-	Group   groupCmd   `cmd:"" group:"everyday" help:"Show how far consumer groups are behind, or reset or delete one."`
-	Top     topCmd     `cmd:"" group:"everyday" help:"Show the busiest topics, partitions, users and clients."`
-	Schema  schemaCmd  `cmd:"" group:"everyday" help:"List, show, register, infer or import schemas."`
+	Schema  schemaCmd  `cmd:"" group:"everyday" help:"Import the schemas of another registry."`
 	User    userCmd    `cmd:"" group:"everyday" help:"Set, list or delete the users of a secured cluster."`
 	ACL     aclCmd     `cmd:"" name:"acl" group:"everyday" help:"Grant, list or withdraw the rights of users."`
 	Quota   quotaCmd   `cmd:"" group:"everyday" help:"List, set or delete the limits on how fast clients may go."`
 	SQL     sqlCmd     `cmd:"" name:"sql" group:"everyday" passthrough:"" help:"Run SQL over topics."`
-	Erase   eraseCmd   `cmd:"" group:"everyday" help:"Erase events, by key or offset, from the stream, the table and the bucket."`
 	Check   checkCmd   `cmd:"" group:"everyday" help:"Audit the stream, index, tables and objects against each other."`
 	Upgrade upgradeCmd `cmd:"" group:"everyday" help:"Migrate an earlier release's cluster to this one, with one short pause."`
 	Limits  limitsCmd  `cmd:"" group:"everyday" help:"Show what each user keeps in the catalog, and free it."`

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,12 +22,6 @@ type produceCmd struct {
 	KeySeparator string   `short:"K" placeholder:"SEP" help:"Take each line's key from before this separator."`
 	Header       []string `short:"H" sep:"none" placeholder:"NAME=VALUE" help:"A header for every event. May be repeated."`
 	Partition    *int32   `short:"p" placeholder:"N" help:"Partition to write to. Default: chosen by the key."`
-
-	// Sends the exact bytes, and needs no registry. Off because consumers of an Avro topic would fail on a JSON line.
-	// Turn it on for lines that are encoded already. See journal/everyday-commands.md.
-	Raw      bool   `help:"Do not encode JSON lines with the topic's Avro or Protobuf schema."`
-	SchemaID int    `env:"-" placeholder:"ID" help:"Encode values with this schema. Default: the topic's latest."`
-	Message  string `env:"-" placeholder:"NAME" help:"The Protobuf message, if the schema has several."`
 }
 
 func (c *produceCmd) Run(ctx context.Context) error {
@@ -36,10 +29,7 @@ func (c *produceCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Raw && (c.SchemaID != 0 || c.Message != "") {
-		return errors.New("--raw encodes nothing, so it takes neither --schema-id nor --message")
-	}
-	p := client.Production{Topic: c.Topic, Partition: c.Partition, Key: c.Key, Separator: c.KeySeparator, Raw: c.Raw, SchemaID: c.SchemaID, Message: c.Message}
+	p := client.Production{Topic: c.Topic, Partition: c.Partition, Key: c.Key, Separator: c.KeySeparator}
 	for _, header := range c.Header {
 		name, value, ok := strings.Cut(header, "=")
 		if !ok {
@@ -54,12 +44,7 @@ func (c *produceCmd) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "Type one event a line. Ctrl-D ends.")
 		p.Typed = true
 	}
-	done := func() {}
-	if !p.Typed {
-		p.Tally, done = counting("saved")
-	}
 	produced, err := brokers.Produce(ctx, in, p)
-	done()
 	if err != nil {
 		return err
 	}

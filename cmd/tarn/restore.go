@@ -50,7 +50,7 @@ func (f *durableFlags) find(parsed *kong.Context, path string) error {
 }
 
 func (f durableFlags) with(ctx context.Context, log *slog.Logger, do func(catalog.Catalog, objstore.Store) error) error {
-	store, err := objstore.Open(ctx, *cmp.Or(f.bucket, new(f.settings())))
+	store, err := objstore.NewS3(ctx, *cmp.Or(f.bucket, new(f.settings())))
 	if err != nil {
 		return err
 	}
@@ -110,9 +110,6 @@ type restoreCmd struct {
 	// only copy of lost events. Turn it on when you have all that you want from them. See journal/catalog-restore.md.
 	ReleaseSegments bool          `xor:"step" env:"-" help:"Let the sweep delete the segments and table files from before the restore, and the lost events in them."`
 	QuietFor        time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over, and how long an object must be missing before it is given up."`
-	// Lets a restore go on when two log buckets are gone for good; there is no measured gain. Off because the events
-	// that only they held are given up, and a forgotten flag looks just the same. See journal/log-buckets.md.
-	OtherLogBuckets bool `env:"-" help:"Go on although --log-buckets are not the cluster's, and make them so. Events that only the old ones held are lost."`
 	durableFlags
 }
 
@@ -132,7 +129,7 @@ func (c *restoreCmd) Run(ctx context.Context, log *slog.Logger) error {
 		case c.ReleaseSegments:
 			return restore.Release(ctx, cat, store)
 		}
-		cfg := restore.Config{Catalog: cat, Store: store, Bucket: c.S3Bucket, Quiet: c.QuietFor, OtherLogBuckets: c.OtherLogBuckets, Logger: log}
+		cfg := restore.Config{Catalog: cat, Store: store, Bucket: c.S3Bucket, Quiet: c.QuietFor, Logger: log}
 		if c.From != "" {
 			data, err := os.ReadFile(c.From)
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/cli/client"
+	"github.com/tarnhq/tarn/internal/cli/command"
 )
 
 // statusEvery is how often --wait looks.
@@ -14,8 +15,7 @@ const statusEvery = 200 * time.Millisecond
 
 type statusCmd struct {
 	Wait time.Duration `placeholder:"DURATION" help:"First wait up to this long for the cluster to be there and ready."`
-	formatFlag
-	kafkaFlags
+	command.ClusterFlags
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
@@ -27,18 +27,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 }
 
 func (c *statusCmd) print(ctx context.Context, out io.Writer) error {
-	printer := c.printer()
-	printer.Out = out
-	if len(c.Bootstrap) > 0 || c.URL != "" {
-		brokers, err := c.locate()
-		if err != nil {
-			return err
-		}
-		return brokers.Status(ctx, printer)
-	}
 	info, err := c.Load()
 	if err != nil {
 		return err
 	}
-	return client.Status(ctx, printer, info)
+	return client.Status(ctx, out, info)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/dev/up"
-	"github.com/tarnhq/tarn/internal/format/iceberg"
 )
 
 type upCmd struct {
@@ -22,17 +21,14 @@ type upCmd struct {
 	Zones []string `placeholder:"ZONE" help:"Availability zones, given in turn to the brokers, the compactors and the catalog's members."`
 	// Passed on to the brokers. brokerCmd.Writers says what "all" gains, why it is off and when to use it. See
 	// journal/few-writers.md.
-	Writers      string `placeholder:"auto" enum:",auto,all" default:"" help:"Which brokers are sent writes: auto is as many as the load needs, and all is every one."`
-	Compactors   int    `default:"1" help:"Number of compactors."`
-	Catalogs     int    `placeholder:"1" help:"Catalog members: 1, 3 or 5. Fixed when the folder is first used."`
-	Stores       int    `placeholder:"1" help:"Nodes of the stand-in object store. Fixed when the folder is first used."`
-	StoreProfile string `default:"standard" enum:"none,standard,storm,spells,fast" help:"The store's latency and errors: none, standard, storm, spells or fast."`
-	// Acknowledges in tens of milliseconds, where the standard store takes about 200. Off because the buckets that it
-	// stands for cost more. Set it to try or to measure them. See journal/log-buckets.md.
-	LogStoreProfile string        `placeholder:"fast" enum:",none,standard,storm,spells,fast" default:"" help:"Keep the segments in three stand-ins for low-latency buckets, with this latency and these errors. The folder keeps them."`
-	StoreSeed       uint64        `default:"1" help:"Seed for the store's latency and errors."`
-	PortBase        int           `placeholder:"PORT" help:"Count all ports up from this one. Default: Kafka from 9092, Iceberg on 8181, the registry on 8081, the console on 8080."`
-	Grace           time.Duration `default:"1h" help:"How long old snapshots and replaced files are kept for running queries."`
+	Writers      string        `placeholder:"auto" enum:",auto,all" default:"" help:"Which brokers are sent writes: auto is as many as the load needs, and all is every one."`
+	Compactors   int           `default:"1" help:"Number of compactors."`
+	Catalogs     int           `placeholder:"1" help:"Catalog members: 1, 3 or 5. Fixed when the folder is first used."`
+	Stores       int           `placeholder:"1" help:"Nodes of the stand-in object store. Fixed when the folder is first used."`
+	StoreProfile string        `default:"standard" enum:"none,standard,storm,spells,fast" help:"The store's latency and errors: none, standard, storm, spells or fast."`
+	StoreSeed    uint64        `default:"1" help:"Seed for the store's latency and errors."`
+	PortBase     int           `placeholder:"PORT" help:"Count all ports up from this one. Default: Kafka from 9092, Iceberg on 8181, the registry on 8081, the console on 8080."`
+	Grace        time.Duration `default:"1h" help:"How long old snapshots and replaced files are kept for running queries."`
 	// Adds TLS, logins and ACLs, for about 15% of the events a core-second (33,800 for 39,900). The gain is not a
 	// figure. Off so that a first client connects with no settings. Turn it on if others use the machine, or to try a
 	// client's security. See journal/tls.md.
@@ -44,8 +40,8 @@ type upCmd struct {
 	levelFlag
 
 	// No variable sets these: one that is meant for a real cluster must not draw a trial into it.
-	S3Bucket   string   `name:"s3-bucket" aliases:"bucket" env:"-" group:"Outside servers" placeholder:"NAME" help:"Use this bucket in place of the stand-in. Its form and its keys are as for 'tarn broker'."`
-	S3Endpoint []string `name:"s3-endpoint" env:"-" group:"Outside servers" placeholder:"URL" help:"Where that bucket is. Default: the cloud's own."`
+	S3Bucket   string   `name:"s3-bucket" env:"-" group:"Outside servers" placeholder:"NAME" help:"Use this bucket in place of the stand-in. Keys come from TARN_S3_ACCESS_KEY and TARN_S3_SECRET_KEY, or else from the AWS SDK's standard chain."`
+	S3Endpoint []string `name:"s3-endpoint" env:"-" group:"Outside servers" placeholder:"URL" help:"Where that bucket is. Default: Amazon S3."`
 	S3Region   string   `name:"s3-region" env:"TARN_S3_REGION,AWS_REGION" group:"Outside servers" placeholder:"REGION" help:"Region of that bucket."`
 	Catalog    []string `env:"-" group:"Outside servers" placeholder:"HOST:PORT" help:"Use this running etcd as the catalog."`
 	Etcd       string   `env:"-" group:"Outside servers" placeholder:"PROGRAM" help:"Run the catalog's members with etcd's own program."`
@@ -67,7 +63,7 @@ func (c *upCmd) brokerFlags() []string {
 
 // nodeBinary returns a node's program, or nothing for the one that is running.
 func (c *upCmd) nodeBinary(name string) string {
-	if strings.HasPrefix(name, string(up.Store)) || strings.HasPrefix(name, string(up.LogStore)) {
+	if strings.HasPrefix(name, string(up.Store)) {
 		return ""
 	}
 	return c.Servers
@@ -84,7 +80,7 @@ func (c *upCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	log.Info("starting the cluster", "dir", c.Dir)
 	cluster, err := up.Start(ctx, up.Config{
-		Dir: c.Dir, SQL: sql, NodeBinary: c.nodeBinary, LogStoreProfile: c.LogStoreProfile,
+		Dir: c.Dir, SQL: sql, NodeBinary: c.nodeBinary,
 		Brokers: c.Brokers, Zones: c.Zones, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
 		StoreProfile: c.StoreProfile, Seed: c.StoreSeed, PortBase: c.PortBase, Grace: c.Grace, Secure: c.Secure, Migrate: c.Servers == "",
 		Outside: up.Outside{Catalog: c.Catalog, Etcd: c.Etcd, S3: up.S3{
@@ -115,10 +111,7 @@ func (c *upCmd) Run(ctx context.Context, log *slog.Logger) error {
 	info := cluster.Info()
 	store := fmt.Sprintf("%s (profile %s)", info.S3.Endpoint, c.StoreProfile)
 	if c.S3Bucket != "" {
-		store = strings.TrimSpace(iceberg.Bucket(c.S3Bucket).URL("") + " " + info.S3.Endpoint)
-	}
-	if len(info.S3.LogBuckets) > 0 {
-		store += ", and three log buckets"
+		store = strings.TrimSpace("s3://" + c.S3Bucket + " " + info.S3.Endpoint)
 	}
 	fmt.Printf(`Tarn is ready. Ctrl-C stops it.
 

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/base/processors"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/internal/node/clock"
@@ -40,7 +39,7 @@ type workerFlags struct {
 type worker struct {
 	admin   *admin.Server
 	tls     *certs.Source // nil in an open cluster
-	store   objstore.Store
+	store   *objstore.S3
 	catalog *catalog.Etcd
 	clock   *clock.Clock
 	limits  *limit.Guard
@@ -61,9 +60,7 @@ func (f workerFlags) with(ctx context.Context, log *slog.Logger, run func(worker
 		return err
 	}
 	defer w.admin.Close()
-	processors.CalmMonitor()
-	w.admin.WatchProcess()
-	if w.store, err = f.storeFlags.open(ctx, f.Zone, log, w.admin.Registry); err != nil {
+	if w.store, err = f.storeFlags.open(ctx, log, w.admin.Registry); err != nil {
 		return err
 	}
 	catalogTLS, err := f.tls(log, w.tls)
@@ -76,11 +73,7 @@ func (f workerFlags) with(ctx context.Context, log *slog.Logger, run func(worker
 	defer w.catalog.Close()
 	w.limits = f.guard(w.catalog, log, w.admin.Registry)
 
-	storeURLs, err := f.settings().URLs(ctx)
-	if err != nil {
-		return err
-	}
-	w.clock = clock.New(clock.Config{Own: time.Now, Witnesses: f.witnesses(storeURLs, catalogTLS), Logger: log, Registerer: w.admin.Registry})
+	w.clock = clock.New(clock.Config{Own: time.Now, Witnesses: f.witnesses(catalogTLS), Logger: log, Registerer: w.admin.Registry})
 	ticking, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	running.Go(func() { w.clock.Run(ticking) })
@@ -90,8 +83,12 @@ func (f workerFlags) with(ctx context.Context, log *slog.Logger, run func(worker
 }
 
 // witnesses are the servers whose clocks a node compares its own with.
-func (f workerFlags) witnesses(storeURLs []string, catalogTLS *certs.Source) (all []clock.Witness) {
-	for _, url := range storeURLs {
+func (f workerFlags) witnesses(catalogTLS *certs.Source) (all []clock.Witness) {
+	urls := f.S3Endpoint
+	if len(urls) == 0 {
+		urls = []string{"https://s3." + f.S3Region + ".amazonaws.com"}
+	}
+	for _, url := range urls {
 		all = append(all, clock.Store(url, f.settings().DialTLS))
 	}
 	var dialCatalog login.DialFunc

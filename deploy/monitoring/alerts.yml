@@ -66,14 +66,6 @@ groups:
         annotations:
           summary: "The p99 of acknowledgements is {{ $value | humanizeDuration }}."
           runbook: docs/operate/alerts.md#tarnproduceslow
-      - alert: TarnProducerLimited
-        # A producer that waits for each send may mean to.
-        expr: sum by (job, user, client_id, setting) (rate(tarn_kafka_producer_limited_seconds_total{setting!="send"}[2m])) > 0.5
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "The producer {{ $labels.client_id }} is limited by its {{ $labels.setting }}."
-          runbook: docs/operate/alerts.md#tarnproducerlimited
       - alert: TarnTableLate
         expr: max by (job, topic) (max_over_time(tarn_table_overdue_seconds[30s])) > 15
         labels: {severity: warning}
@@ -93,33 +85,6 @@ groups:
         annotations:
           summary: "No broker reports how far the tables are behind."
           runbook: docs/operate/alerts.md#tarntablelagunknown
-      - alert: TarnTransactionOpenTooLong
-        expr: max by (job) (tarn_transactions_oldest_seconds) > 300
-        labels: {severity: warning}
-        annotations:
-          summary: "A transaction has been open for {{ $value | humanizeDuration }}, and holds up its topics' tables and consumers."
-          runbook: docs/operate/alerts.md#tarntransactionopentoolong
-      - alert: TarnGroupNearRetention
-        expr: max by (job, group) (max_over_time(tarn_group_retention_used_ratio[2m])) > 0.7
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "Consumer group {{ $labels.group }} is behind by {{ $value | humanizePercentage }} of a topic's retention. At 100% it loses events."
-          runbook: docs/operate/alerts.md#tarngroupnearretention
-      - alert: TarnGroupLagUnknown
-        expr: max by (job, instance) (tarn_group_lag_failing) > 0
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} cannot tell how far some of its consumer groups are behind."
-          runbook: docs/operate/alerts.md#tarngrouplagunknown
-      - alert: TarnPublishingFails
-        expr: sum by (job, catalog) (tarn_publish_failing_tables) > 0
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: "Tables in the outside catalog ({{ $labels.catalog }}) are missing or out of date, and break after a day."
-          runbook: docs/operate/alerts.md#tarnpublishingfails
       - alert: TarnUnionReadsFailing
         expr: sum by (job) (rate(tarn_live_load_seconds_count{namespace="live", outcome!="ok"}[2m])) > 0
         for: 5m
@@ -224,13 +189,6 @@ groups:
         annotations:
           summary: "Calls to the object store ({{ $labels.op }}) fail in spite of retries."
           runbook: docs/operate/alerts.md#tarnstorefailing
-      - alert: TarnLogBucketDown
-        expr: max by (job, bucket) (tarn_objstore_log_bucket_down) > 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "The log bucket {{ $labels.bucket }} does not answer."
-          runbook: docs/operate/alerts.md#tarnlogbucketdown
       - alert: TarnCatalogUnavailable
         expr: avg by (job) (tarn_catalog_available) <= 0.5
         for: 1m
@@ -334,10 +292,8 @@ groups:
           runbook: docs/operate/alerts.md#tarnbackupvaluedamaged
       - alert: TarnSweepFailing
         expr: |
-          sum by (job, kind) (
-            increase(tarn_sweep_failures_total[15m]) > 0
-            unless increase(tarn_sweep_passes_total[30m]) > 0
-          )
+          sum by (job, kind) (increase(tarn_sweep_failures_total[30m])) > 0
+          unless sum by (job, kind) (increase(tarn_sweep_passes_total[30m])) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -20,28 +20,6 @@ tests:
       - expr: *firing
         eval_time: 3m
         exp_samples: [{labels: '{alertname="TarnFoldDamaged"}', value: 1}]
-  - name: TarnGroupNearRetention
-    interval: 1m
-    input_series:
-      - {series: 'tarn_group_retention_used_ratio{job="tarn", instance="a", group="billing"}', values: '0+0.01x80 stale'}
-      - {series: 'tarn_group_retention_used_ratio{job="tarn", instance="b", group="billing"}', values: '_x82 0.82+0.01x7 0x20'}
-    promql_expr_test:
-      - {expr: *firing, eval_time: 69m, exp_samples: []}
-      # It goes on while the group moves to another broker, and ends once the group has caught up.
-      - {expr: *firing, eval_time: 82m, exp_samples: [{labels: '{alertname="TarnGroupNearRetention"}', value: 1}]}
-      - {expr: *firing, eval_time: 93m, exp_samples: []}
-  - name: TarnGroupLagUnknown
-    interval: 1m
-    input_series:
-      - {series: 'tarn_group_lag_failing{job="tarn", instance="a"}', values: '1x30'}
-    promql_expr_test:
-      - {expr: *firing, eval_time: 12m, exp_samples: [{labels: '{alertname="TarnGroupLagUnknown"}', value: 1}]}
-  - name: TarnPublishingFails
-    interval: 1m
-    input_series:
-      - {series: 'tarn_publish_failing_tables{job="tarn", instance="a", catalog="glue"}', values: '1x30'}
-    promql_expr_test:
-      - {expr: *firing, eval_time: 12m, exp_samples: [{labels: '{alertname="TarnPublishingFails"}', value: 1}]}
   - name: TarnDamageFound
     interval: 1m
     input_series:
@@ -50,17 +28,6 @@ tests:
       - expr: *firing
         eval_time: 12m
         exp_samples: [{labels: '{alertname="TarnDamageFound"}', value: 1}]
-  - name: TarnTransactionOpenTooLong
-    interval: 1m
-    input_series:
-      - {series: 'tarn_transactions_oldest_seconds{job="tarn", instance="a"}', values: '0+60x10'}
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 4m
-        exp_samples: []
-      - expr: *firing
-        eval_time: 7m
-        exp_samples: [{labels: '{alertname="TarnTransactionOpenTooLong"}', value: 1}]
   - name: TarnProducersHeld
     interval: 1m
     input_series:
@@ -113,14 +80,6 @@ tests:
       - expr: *firing
         eval_time: 10m
         exp_samples: [{labels: '{alertname="TarnProduceSlow"}', value: 1}]
-  - name: TarnProducerLimited
-    interval: 1m
-    input_series:
-      - {series: 'tarn_kafka_producer_limited_seconds_total{job="tarn", instance="a", user="bob", client_id="import", setting="batch.size"}', values: '0+60x130'}
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 10m
-        exp_samples: [{labels: '{alertname="TarnProducerLimited"}', value: 1}]
   - name: TarnTableLate
     interval: 1m
     input_series:
@@ -262,14 +221,6 @@ tests:
       - expr: *firing
         eval_time: 5m
         exp_samples: [{labels: '{alertname="TarnStoreFailing"}', value: 1}]
-  - name: TarnLogBucketDown
-    interval: 1m
-    input_series:
-      - {series: 'tarn_objstore_log_bucket_down{job="tarn", instance="a", bucket="b"}', values: '1x130'}
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 5m
-        exp_samples: [{labels: '{alertname="TarnLogBucketDown"}', value: 1}]
   - name: TarnCatalogUnavailable
     interval: 1m
     input_series:

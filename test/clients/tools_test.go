@@ -76,3 +76,15 @@ func TestJavaReadsWhatBrokersCompress(t *testing.T) {
 		t.Errorf("it read:\n%.500s", got)
 	}
 }
+
+func TestJavaIsToldWhyItsTransactionIsRefused(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1})
+	args := "--topic t --num-records 1 --record-size 1 --throughput -1 --transactional-id x --bootstrap-server " + c.Info().Kafka[0]
+	command := java(t, append([]string{"org.apache.kafka.tools.ProducerPerformance"}, strings.Fields(args)...)...)
+	said, err := exec.CommandContext(patiently(t), command[0], command[1:]...).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "transactions are not supported") {
+		t.Errorf("it ended with %v, and said:\n%s", err, said)
+	}
+}

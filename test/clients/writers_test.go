@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -49,21 +48,6 @@ func (r *trial) sendUntil(what string, holds func() bool) {
 	}
 }
 
-// sendUntilLeaders waits until the topic's partitions lie on so many brokers.
-func (r *trial) sendUntilLeaders(count int) {
-	r.Helper()
-	asker := r.cluster.Client()
-	r.sendUntil(fmt.Sprint(count, " brokers write"), func() bool {
-		routes, err := kmsg.NewPtrMetadataRequest().RequestWith(patiently(r.T), asker)
-		harness.Must(r, err)
-		leaders := map[int32]bool{}
-		for _, p := range routes.Topics[0].Partitions {
-			leaders[p.Leader] = true
-		}
-		return len(leaders) == count
-	})
-}
-
 // finish checks the log against what the client was told.
 func (r *trial) finish() {
 	r.Helper()
@@ -93,29 +77,16 @@ func TestClientsCarryOnWhileASpareIsRecruited(t *testing.T) {
 			r.send(2)
 			r.consumer.await(t, r.sent)
 
-			r.sendUntilLeaders(3)
-			r.send(1000)
-			r.finish()
-		})
-	}
-}
-
-func TestClientsKeepTheirOrderWhileAHotLaneIsSplit(t *testing.T) {
-	tier.Outside(t)
-	for name, command := range map[string][]string{
-		"java":         java(t, "programs/Client.java"),
-		"librdkafka":   {installed(t, "bin/python"), "programs/with_librdkafka.py"},
-		"kafka-python": {installed(t, "bin/python"), "programs/with_kafka_python.py"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := harness.Start(t, harness.Options{Brokers: 3, Flags: map[up.Role][]string{up.Broker: {"--writer-events", "5"}}})
-			c.CreateTopic(topic, lane.Slots)
-			r := startTrial(t, c, command, keys)
-			r.send(2)
-			r.consumer.await(t, r.sent)
-
-			r.sendUntilLeaders(3)
+			asker := c.Client()
+			r.sendUntil("all three brokers write", func() bool {
+				routes, err := kmsg.NewPtrMetadataRequest().RequestWith(patiently(t), asker)
+				harness.Must(t, err)
+				leaders := map[int32]bool{}
+				for _, p := range routes.Topics[0].Partitions {
+					leaders[p.Leader] = true
+				}
+				return len(leaders) == 3
+			})
 			r.send(1000)
 			r.finish()
 		})
@@ -124,18 +95,13 @@ func TestClientsKeepTheirOrderWhileAHotLaneIsSplit(t *testing.T) {
 
 func TestAStarvedLibrdkafkaGetsMoreConnectionsAndKeepsItsOrder(t *testing.T) {
 	tier.Outside(t)
-	for name, path := range map[string]string{"newest": "", "2.6": installed(t, "older")} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			// On a store without delay five requests in flight can be enough, and then it is rightly given nothing.
-			c := harness.Start(t, harness.Options{Brokers: 3, StoreProfile: "standard", KeepStandIn: true})
-			c.CreateTopic(topic, 400)
-			r := startTrial(t, c, []string{"env", "PYTHONPATH=" + path, installed(t, "bin/python"), "programs/with_librdkafka.py"}, 2000)
-			r.sendUntil("it has many connections", func() bool { return c.Sum(up.Broker, "tarn_kafka_connections") > 25 })
-			r.send(500)
-			c.Kill("broker-0")
-			r.send(1000)
-			r.finish()
-		})
-	}
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 3, StoreProfile: "standard"})
+	c.CreateTopic(topic, 400)
+	r := startTrial(t, c, []string{installed(t, "bin/python"), "programs/with_librdkafka.py"}, 2000)
+	r.sendUntil("it has many connections", func() bool { return c.Sum(up.Broker, "tarn_kafka_connections") > 25 })
+	r.send(500)
+	c.Kill("broker-0")
+	r.send(1000)
+	r.finish()
 }

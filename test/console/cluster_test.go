@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kgo"
-
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
@@ -109,21 +107,4 @@ func TestTheClusterPageOutlivesItsNodes(t *testing.T) {
 	c.Resume("catalog-1")
 	c.Restart("catalog-0", "compactor-0")
 	p.await("#verdict", "All nodes are up")
-}
-
-func TestTheClusterPageNamesAProducerThatWaitsForEachEvent(t *testing.T) {
-	tier.Outside(t)
-	t.Parallel()
-	c := harness.Start(t, harness.Options{Brokers: 2})
-	c.SetStoreProfile("standard") // a store without delay sets no ceiling
-	c.CreateTopic("orders", 1)
-	producer := c.Client(kgo.ClientID("<b>billing</b>"), kgo.ProducerLinger(0))
-	go func() {
-		for t.Context().Err() == nil {
-			producer.ProduceSync(t.Context(), &kgo.Record{Topic: "orders"})
-		}
-	}()
-	p := browse(t, c.Info().Console)
-	p.await("#limited", `<b>billing</b> .*127.0.0.1 send It waits for each event`)
-	p.picture("cluster-limited")
 }

@@ -77,7 +77,7 @@ func TestATopicsPageFollowsEventsFromTheLogIntoTheTable(t *testing.T) {
 	p.await("#events summary", `^\S+ 1 @ 11 null {"city": "Lima"}`)
 	p.await(".index button", "^0 30 30 1 5 12$")
 	p.await(".facts", "in table files 7 Events still in the log 7 ")
-	p.await("#groups tbody", "^billing 18 expired unread 0 10$")
+	p.await("#groups tbody", "^billing 0 28$")
 	if got := p.eval(`[...document.querySelectorAll(".bar i")].map(e => e.title).join("; ")`); !strings.HasPrefix(got, "Offsets 28–29 in a table file") || !strings.HasSuffix(got, "Offsets 5–11 in the log") {
 		t.Errorf("the picture shows %s", got)
 	}
@@ -152,19 +152,6 @@ func TestHostileTextStaysText(t *testing.T) {
 	p.ask(`SELECT error('` + quoted + `')`)
 	p.await(".notice", quoted)
 	inert()
-	p.click("nav a", "Groups")
-	p.click("td a", attack[:8])
-	p.await("main", "^Groups / .*"+quoted+".*Lag in events 4 ")
-	inert()
-	p.click("nav a", "Audit log")
-	p.await("tbody", "set offsets .*"+quoted)
-	inert()
-	p.open("#/schemas/__proto__-value")
-	p.await("#schema", "^Version 1 .*"+quoted)
-	inert()
-	p.open("#/topics/__proto__/events")
-	p.await("#browse", quoted)
-	inert()
 	p.open("#/topics/" + attack)
 	p.await("main", "onerror.*There is no such topic")
 	inert()
@@ -223,9 +210,6 @@ func TestALargeClustersPagesStaySmall(t *testing.T) {
 		p.click(".index button", rows)
 	}
 	p.await(".index button", "^17,345 9 9 17,346 0 0 ")
-	p.click("#groups a", "billing")
-	p.await("#partitions tbody", "^orders 17345 4 9 5 ")
-	small()
 }
 
 func TestTheConsoleSaysWhichColumnsAreIncomplete(t *testing.T) {

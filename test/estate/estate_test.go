@@ -30,17 +30,17 @@ func startTarn(t *testing.T) *harness.Cluster {
 }
 
 // java prepares one of the programs that scripts/install-estate installs.
-func java(t testing.TB, program string, args ...string) *exec.Cmd {
+func java(t *testing.T, program string, args ...string) *exec.Cmd {
 	return harness.Java(t, filepath.Join(harness.Installed(t, "estate"), program, "jars", "*"), args...)
 }
 
-func writeFile(t testing.TB, text string) string {
+func writeFile(t *testing.T, text string) string {
 	path := filepath.Join(t.TempDir(), "file")
 	harness.Must(t, os.WriteFile(path, []byte(text), 0o600))
 	return path
 }
 
-func patiently(t testing.TB) context.Context {
+func patiently(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
 	t.Cleanup(cancel)
 	return ctx
@@ -63,9 +63,8 @@ func follow(t *testing.T, c *harness.Cluster, topic string) *follower {
 	return followAt(t, c.Info().Kafka, topic)
 }
 
-func followAt(t *testing.T, brokers []string, topic string, options ...kgo.Opt) *follower {
-	options = append(options, kgo.SeedBrokers(brokers...), kgo.ConsumeTopics(topic), kgo.MetadataMinAge(250*time.Millisecond), kgo.MetadataMaxAge(time.Second))
-	client, err := kgo.NewClient(options...)
+func followAt(t *testing.T, brokers []string, topic string) *follower {
+	client, err := kgo.NewClient(kgo.SeedBrokers(brokers...), kgo.ConsumeTopics(topic), kgo.MetadataMinAge(250*time.Millisecond), kgo.MetadataMaxAge(time.Second))
 	harness.Must(t, err)
 	t.Cleanup(client.Close)
 	f := &follower{}

@@ -58,7 +58,7 @@ func (c *Cluster) CreateTopic(topic string, partitions int32, settings ...string
 	Eventually(c.t, func() error {
 		_, err := kadm.NewClient(client).CreateTopic(c.context(), partitions, -1, configs, topic)
 		switch {
-		case errors.Is(err, kerr.RequestTimedOut), errors.As(err, new(*kgo.ErrFirstReadEOF)): // a broker that has stalled closes its connections
+		case errors.Is(err, kerr.RequestTimedOut):
 			c.t.Logf("creating topic %s: %v", topic, err)
 			mayExist = true
 			return err

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -35,11 +34,6 @@ type Options struct {
 	StoreProfile string
 	Grace        time.Duration
 	Flags, Env   map[up.Role][]string
-
-	// KeepStandIn is for a test that needs the profile's delays, which outside S3 servers lack.
-	KeepStandIn bool
-	// LogStoreProfile is `tarn up --log-store-profile`. Those nodes are log-store-0 to log-store-2.
-	LogStoreProfile string
 
 	// Release, such as "ed0a052", runs all nodes but the store on that earlier release, until Upgrade.
 	Release string
@@ -116,7 +110,7 @@ func Start(t testing.TB, o Options) *Cluster {
 		Binary: binary, Dir: dir, PortBase: portBase, Seed: 1,
 		Brokers: o.Brokers, Zones: o.Zones, Compactors: o.Compactors, Catalogs: o.Catalogs, Stores: o.Stores,
 		StoreProfile: o.StoreProfile, Grace: o.Grace, Flags: o.Flags, Env: o.Env, Secure: o.Secure, Detour: o.Detour,
-		Migrate: o.Prepare != nil && !o.Unmigrated, LogStoreProfile: o.LogStoreProfile,
+		Migrate: o.Prepare != nil && !o.Unmigrated,
 	}}
 	if earlier != nil {
 		c.earlier = earlier
@@ -132,14 +126,6 @@ func Start(t testing.TB, o Options) *Cluster {
 	asked := os.Getenv("TARN_TEST_OUTSIDE")
 	if o.WrongClocks && asked != "" {
 		t.Skip("the clocks of outside servers cannot be set")
-	}
-	if o.LogStoreProfile != "" && asked != "" {
-		t.Skip("outside servers have no log buckets")
-	}
-	if o.KeepStandIn {
-		for _, server := range S3Servers {
-			asked = strings.ReplaceAll(asked, server, "")
-		}
 	}
 	if o.Etcd {
 		asked += ",etcd"
@@ -271,12 +257,6 @@ func (c *Cluster) Resize(brokers, compactors int) {
 	c.http = nil // it gives credentials only to the nodes that it knows
 }
 
-// AddLogStores has StartAgain give the cluster log buckets.
-func (c *Cluster) AddLogStores(profile string) {
-	c.needStandIn()
-	c.cfg.LogStoreProfile = profile
-}
-
 // StartAgain follows KillAll. It starts the cluster from the same folder and on
 // the same ports.
 func (c *Cluster) StartAgain() {
@@ -334,7 +314,7 @@ func (c *Cluster) SetStoreMode(mode s3.Mode) {
 // Store returns a client of the cluster's bucket.
 func (c *Cluster) Store() objstore.Store {
 	c.t.Helper()
-	store, err := objstore.Open(c.t.Context(), c.Info().S3.Config())
+	store, err := objstore.NewS3(c.t.Context(), c.Info().S3.Config())
 	c.must(err)
 	return store
 }

@@ -34,8 +34,8 @@ func WithOutside(t testing.TB, cfg up.Config, servers string) up.Config {
 			t.Fatalf("there is no outside server named %q", server)
 		}
 	}
-	if bucket := cfg.Outside.S3.Bucket; bucket != "" && !strings.Contains(bucket, "://") {
-		// These S3 servers take any keys.
+	if cfg.Outside.S3.Bucket != "" {
+		// These servers take any keys.
 		env := map[up.Role][]string{}
 		maps.Copy(env, cfg.Env)
 		env[up.Broker] = append([]string{"TARN_ENGINE_ACCESS_KEY=engine", "TARN_ENGINE_SECRET_KEY=any-key-will-do"}, env[up.Broker]...)

@@ -126,9 +126,6 @@ class DuckDB:
     def write(self, table):
         self.db.execute(f"DROP TABLE tarn.{table}")
 
-    def delete(self, table):
-        self.db.execute(f"DELETE FROM tarn.{table} WHERE _kafka_offset IN (3, 40, 77)")
-
     def forget_keys(self):
         """What docs/use/tables-secured.md says to do once keys have expired."""
         for (name,) in self.db.execute("SELECT name FROM duckdb_secrets() WHERE provider = 'iceberg'").fetchall():
@@ -196,9 +193,6 @@ class PyIceberg:
     def write(self, table):
         self.catalog.drop_table(table)
 
-    def delete(self, table):
-        self.catalog.load_table(table).delete("_kafka_offset IN (3, 40, 77)")
-
 
 class PyIcebergPlanned(PyIceberg):
     """Leaves the planning to the catalog."""
@@ -250,9 +244,6 @@ class Spark:
 
     def write(self, table):
         self.spark.sql(f"DROP TABLE tarn.{table}")
-
-    def delete(self, table):
-        self.spark.sql(f"DELETE FROM tarn.{table} WHERE _kafka_offset IN (3, 40, 77)")
 
     def pin(self, table):
         """Loads a table for the next scan, without reading a data file."""
@@ -343,9 +334,6 @@ class Trino:
 
     def write(self, table):
         self.trino.ask(f"DROP TABLE tarn.{table}")
-
-    def delete(self, table):
-        self.trino.ask(f"DELETE FROM tarn.{table} WHERE _kafka_offset IN (3, 40, 77)")
 
 
 class Flink:

@@ -20,7 +20,7 @@ func TestBashCompletesCommandsFlagsAndChoices(t *testing.T) {
 	const tab = `source <(tarn completion bash); [[ $(complete -p tarn) =~ -C\ \'?([a-z]+) ]] && COMP_LINE=$1 ${BASH_REMATCH[1]}`
 	for line, want := range map[string]string{
 		"tarn co":                   "compactor completion consume",
-		"tarn topic de":             "delete deleted describe",
+		"tarn topic de":             "delete describe",
 		"tarn broker --s3-b":        "--s3-bucket",
 		"tarn up --store-profile s": "spells standard storm",
 	} {

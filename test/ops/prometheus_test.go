@@ -120,10 +120,6 @@ func TestPrometheusSeesAllThatRulesAndPanelsNameAndAStuckTableWithNoCompactorAli
 	harness.Must(t, c.Client(kgo.ConsumeTopics("orders")).PollFetches(t.Context()).Err())
 	_, err := c.Tables().Read(t.Context(), "live.orders")
 	harness.Must(t, err)
-	// Lag has a series only once there is a group.
-	harness.Eventually(t, func() error {
-		return c.Command("group", "reset", "billing", "--topic", "orders", "--to", "start").Run()
-	})
 
 	// Not even pending, apart from what depends on the speed of this machine.
 	const alerts = `ALERTS{alertname!~".*Slow"}`
@@ -146,9 +142,7 @@ func TestPrometheusSeesAllThatRulesAndPanelsNameAndAStuckTableWithNoCompactorAli
 	c.Restart("compactor-0")
 	var everSeen []string
 	for _, s := range selectors(t) {
-		if !strings.Contains(s, logBucketDown) {
-			everSeen = append(everSeen, "last_over_time("+s+"[1h])")
-		}
+		everSeen = append(everSeen, "last_over_time("+s+"[1h])")
 	}
 	for _, expr := range panelQueries(t) {
 		everSeen = append(everSeen, "last_over_time(("+expr+")[10m:2s])")
@@ -157,29 +151,11 @@ func TestPrometheusSeesAllThatRulesAndPanelsNameAndAStuckTableWithNoCompactorAli
 	harness.Eventually(t, p.findsNo(alerts))
 }
 
-// logBucketDown exists only in a cluster with log buckets.
-const logBucketDown = "tarn_objstore_log_bucket_down"
-
-func TestPrometheusSeesALogBucketThatIsDown(t *testing.T) {
-	tier.Outside(t)
-	t.Parallel()
-	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1, LogStoreProfile: "fast"})
-	p := startPrometheus(t, c)
-	defer c.Feed("orders", 1).Flow(20)()
-	c.Kill("log-store-1")
-	harness.Eventually(t, p.finds(fmt.Sprintf(`ALERTS{alertname="TarnLogBucketDown", bucket=%q}`, c.Info().S3.LogBuckets[1].Bucket)))
-	lintMetrics(t, c, "broker-0")
-}
-
 // boundedLabels have few values, however many partitions, lanes, groups and clients there are.
-var boundedLabels = strings.Fields(`bucket budget cache client client_id clock code fate fault kind namespace node op outcome reason request error role setting signal source stage status user value version why`)
+var boundedLabels = strings.Fields(`budget cache client client_id clock code fate fault kind namespace node op outcome reason request error role signal source stage status user value version why`)
 
-// mostSeries is for the metrics that name topics, groups or catalogs, and report only so many.
-var mostSeries = map[string]int{
-	"tarn_table_overdue_seconds": 20, "tarn_fold_costly_topic": 20, "tarn_publish_failing_tables": 20,
-	"tarn_busiest_bytes_per_second": 40, "tarn_busiest_events_per_second": 40,
-	"tarn_group_lag_events": 1000, "tarn_group_lag_seconds": 1000, "tarn_group_retention_used_ratio": 1000,
-}
+// namingTopics have a series for each of twenty topics at most.
+var namingTopics = []string{"tarn_table_overdue_seconds", "tarn_fold_costly_topic"}
 
 func lintMetrics(t *testing.T, c *harness.Cluster, node string) {
 	metrics := c.Metrics(node)
@@ -192,7 +168,7 @@ func lintMetrics(t *testing.T, c *harness.Cluster, node string) {
 	}
 	for name, family := range metrics {
 		for _, label := range family.Metric[0].Label {
-			if strings.HasPrefix(name, "tarn_") && len(family.Metric) > mostSeries[name] && !slices.Contains(boundedLabels, label.GetName()) {
+			if strings.HasPrefix(name, "tarn_") && !slices.Contains(namingTopics, name) && !slices.Contains(boundedLabels, label.GetName()) {
 				t.Errorf("%s has the label %s, which is not known to be bounded", name, label.GetName())
 			}
 		}

@@ -61,7 +61,7 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 // testWith runs `go test` on a tree that has the bug, and returns what it printed.
 // If the patch no longer applies, plant the bug again by hand, and save `git diff -U1` in it.
 func testWith(t *testing.T, bug string, args ...string) string {
-	command := exec.Command("go", "test", harness.Lean, "-vet=off", "-count=1", "-timeout=50m", "-overlay", harness.Plant(t, bug))
+	command := exec.Command("go", "test", harness.Lean, "-vet=off", "-count=1", "-timeout=15m", "-overlay", harness.Plant(t, bug))
 	command.Args = append(command.Args, args...)
 	command.Dir = harness.Root(t)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")

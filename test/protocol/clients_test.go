@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kversion"
 
@@ -162,4 +163,17 @@ func TestDrainFailsNoProduceAndRepeatsNone(t *testing.T) {
 		t.Fatalf("%d produces failed", failed.Load())
 	}
 	expectEvents(t, reader, sent)
+}
+
+func TestTransactionalProducerIsRefused(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1})
+	_, _, err := c.Client(kgo.TransactionalID("x")).ProducerID(patiently(t))
+	if !errors.Is(err, kerr.TransactionalIDAuthorizationFailed) {
+		t.Errorf("franz-go got %v", err)
+	}
+	produce := exec.CommandContext(patiently(t), harness.Tool(t, "kcat"), "-P", "-b", c.Info().Kafka[0], "-t", "t", "-X", "transactional.id=x")
+	if said, err := produce.CombinedOutput(); err == nil || !strings.Contains(string(said), "transactions are not supported") {
+		t.Errorf("kcat ended with %v, and said:\n%s", err, said)
+	}
 }

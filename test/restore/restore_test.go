@@ -32,7 +32,6 @@ func must[T any](v T, err error) T {
 func tool(c *harness.Cluster, args ...string) *exec.Cmd {
 	info := c.Info()
 	cmd := c.Command(append(args, "--catalog", strings.Join(info.Catalog, ","), "--s3-endpoint", info.S3.Endpoint)...)
-	cmd.Args = append(cmd.Args, info.S3.LogFlags()...)
 	cmd.Env = append(cmd.Env, "TARN_S3_ACCESS_KEY="+info.S3.AccessKey, "TARN_S3_SECRET_KEY="+info.S3.SecretKey)
 	return cmd
 }

@@ -111,12 +111,7 @@ func TestThreeZonesLoseTheirCatalogWhileTheTranscriptIsSecondsBehind(t *testing.
 	accept()
 	h.awaitAcks([]string{topic})
 	stop()
-	h.wantEachOnce(c, topic)
-}
 
-// wantEachOnce demands that stream and table have just the events that were acknowledged.
-func (h *history) wantEachOnce(c *harness.Cluster, topic string) {
-	t := h.t
 	kept, once := map[place]bool{}, map[string]bool{}
 	var streamed harness.Digest
 	c.Stream(topic, func(r *kgo.Record) {

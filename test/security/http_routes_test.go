@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
@@ -27,9 +26,7 @@ var (
 	public = []string{"GET /healthz", "GET /readyz", "GET /{$}", "GET /console/{$}", "GET /console/{file}"}
 	// anyUser may answer, but without a word about the topic.
 	anyUser = []string{
-		"GET /deleted-topics",
 		"GET /routes", "POST /v1/oauth/tokens",
-		"GET /groups", "GET /top", "GET /console/api/subjects",
 		"GET /console/api/session", "POST /console/api/session", "POST /console/api/sql", "POST /query", "GET /console/api/topics",
 		"GET /v1/config", "GET /v1/namespaces", "GET /v1/namespaces/{namespace}", "HEAD /v1/namespaces/{namespace}", "GET /v1/namespaces/{namespace}/tables",
 		"GET /subjects", "GET /schemas", "GET /schemas/types", "GET /contexts", "GET /config", "GET /config/{$}", "GET /mode", "GET /mode/{$}",
@@ -54,7 +51,7 @@ func TestEveryHTTPRouteRefusesStrangersAndUsersWithoutRights(t *testing.T) {
 	var registered struct{ GUID string }
 	w.getJSON(w.admin, "POST", w.Info().Registry+"/subjects/"+secret+"-key/versions", secretSchema, &registered)
 	wildcards := strings.NewReplacer("{$}", "", "{namespace}", "live", "{table}", secret, "{topic}", secret, "{subject}", secret+"-key",
-		"{version}", "1", "{id}", "1", "{guid}", registered.GUID, "{name}", "none", "{pass}", "guess", "{link...}", "1/list.avro")
+		"{version}", "1", "{id}", "1", "{guid}", registered.GUID, "{name}", "none")
 
 	gone := w.token(w.addUser("gone", secret))
 	w.Run("user", "delete", "gone")
@@ -111,7 +108,6 @@ func TestEveryHTTPRouteRefusesStrangersAndUsersWithoutRights(t *testing.T) {
 				case strings.Contains(body, secretField), status < 300 && strings.Contains(body, secret) && !monitoring:
 					t.Errorf("%s %s tells a user without rights: %.300s", method, url, body)
 				case status == 403, status > 0 && mayAnswer:
-				case status == 401 && route.Rule == "a pass": // no login will do
 				case status == 404 && len(methods) > 1: // a pattern for all that does not exist
 				case status == 404:
 					// That must be the rule's doing, and not a path that leads nowhere.
@@ -208,18 +204,12 @@ func TestBrokersFoldPartsOfEachOthersUnionReads(t *testing.T) {
 	t.Parallel()
 	w := startWeb(t, harness.Options{Brokers: 2})
 	parts := func(what string) float64 { return w.Sum(up.Broker, "tarn_live_parts_total", "outcome", what) }
-	producer := w.Client()
 	// A broker keeps a part if it is the idler one, or if the table is its to fold. So try more tables.
 	for i := 0; parts("sent") == 0; i++ {
 		name := fmt.Sprint(secret, i)
-		w.CreateTopic(name, 1, "table.lag.ms=900000")
+		feed := w.Feed(name, 1, "table.lag.ms=900000")
 		for _, n := range w.Info().Role(up.Broker) {
-			// A tail of up to 12 MiB is never shared.
-			var events []*kgo.Record
-			for range 16 {
-				events = append(events, &kgo.Record{Topic: name, Value: make([]byte, 900<<10)})
-			}
-			w.must(producer.ProduceSync(t.Context(), events...).FirstErr())
+			w.must(feed.Send(1))
 			harness.Eventually(t, func() error {
 				return w.expect(http.StatusOK, w.admin, "GET", n.HTTP+"/v1/namespaces/live/tables/"+name)
 			})

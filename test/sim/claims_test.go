@@ -14,7 +14,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/verify"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/restore"
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -97,6 +96,7 @@ func (w *world) tormentAndLoseCatalog(ctx context.Context) {
 		return
 	}
 	w.count("restores", 1)
+	w.noteStranded()
 	w.catalog = fresh
 	w.link = newAuditedCatalog(w)
 	w.restoring.Store(false)
@@ -108,11 +108,8 @@ func (w *world) tormentAndLoseCatalog(ctx context.Context) {
 // a stored claim that follows a missing one. The bucket cannot tell that from the loss of a committed segment.
 func (w *world) noteStranded() {
 	ctx := context.Background()
-	view := must(w.catalog.Read(ctx, catalog.Latest, catalog.Prefix(lane.BandPrefix), topic.Keys))
-	imaged := w.imagedAnchor(ctx) // no restore can know of a later era or horizon
-	anchor := anchorOf(ctx, w.catalog, imaged.Era)
-	anchor.Horizon = imaged.Horizon
-	found := must(claims.Follow(ctx, w.store, anchor))
+	view := must(w.catalog.Read(ctx, catalog.Latest, catalog.Prefix(lane.BandPrefix), topic.Keys, cluster.Keys))
+	found := must(claims.Follow(ctx, w.store, anchorOf(ctx, w.catalog, cluster.DecodeEra(0, view.Ranges[2]))))
 	newest := map[lane.Band]*lane.BandEntry{}
 	for _, e := range must(lane.DecodeBandEntries(view.Ranges[0])) {
 		newest[e.Band] = e
@@ -132,13 +129,6 @@ func (w *world) noteStranded() {
 	}
 }
 
-// imagedAnchor returns the bucket's newest.
-func (w *world) imagedAnchor(ctx context.Context) *claims.Anchor {
-	found := must(backup.Find(ctx, w.store, must(cluster.ReadClaim(ctx, w.store)).ID))
-	anchor, _, err := found.Entries(ctx, backup.EntryVisitor{OfBand: func(*lane.BandEntry) {}, HasAll: func() bool { return true }})
-	return must(anchor, err)
-}
-
 func (w *world) isStranded(topic string, partition int32, offset int64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -152,9 +142,6 @@ func (w *world) restoreInto(fresh *catalog.Memory) error {
 		return err
 	}
 	w.note("restored:\n%s", account)
-	if w.LoseCatalogAt > 0 {
-		w.noteStranded()
-	}
 	member, err := cluster.VisitAnyLevel(ctx, fresh, w.store)
 	if err != nil {
 		return err

@@ -20,7 +20,6 @@ import (
 // TestNoDamageGivesAWrongAnswer is the simulation with damaged objects and reads.
 func TestNoDamageGivesAWrongAnswer(t *testing.T) {
 	tier.Slow(t)
-	awaited := []string{"damage", "alarms of damage", "mended by repair", "events given up"}
 	total := runSeeds(t, func(seed uint64) *scenario {
 		s, random := newScenario(seed), rand.New(rand.NewPCG(seed, 3))
 		s.DamageEvery = pick(random, 200*time.Millisecond, 500*time.Millisecond)
@@ -34,9 +33,9 @@ func TestNoDamageGivesAWrongAnswer(t *testing.T) {
 			s.MeanGap = maxRun
 		}
 		return s
-	}, awaited...)
-	for _, what := range awaited {
-		if total[what] == 0 && *seeds >= usualSeeds {
+	})
+	for _, what := range []string{"damage", "alarms of damage", "mended by repair", "events given up"} {
+		if total[what] == 0 && *seeds >= 12 {
 			t.Errorf("no run had any %s", what)
 		}
 	}

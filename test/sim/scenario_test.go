@@ -42,14 +42,10 @@ type scenario struct {
 	Holes bool
 	// Compaction adds a compacted topic.
 	Compaction bool
-	// Transactions adds transfers between accounts.
-	Transactions bool
 	// WriterEvents, if set, has only as many brokers write as the load needs.
 	WriterEvents int
 	// LoseCatalogAt, if set, is how far into the traffic the whole catalog is lost, to be restored.
 	LoseCatalogAt time.Duration
-	// LogBuckets keeps the segments in three, which are lost in turn.
-	LogBuckets bool
 	// Zones, if set, take the brokers in turn.
 	Zones []string
 
@@ -129,9 +125,6 @@ func simulate(s *scenario) (*world, error) {
 		config.During = w.tormentAndLoseCatalog
 		config.MayBeHole = w.isStranded
 	}
-	if s.LogBuckets {
-		config.During = w.losingLogBuckets(config.During)
-	}
 	if s.Typed {
 		config.Registry = front
 	}
@@ -141,10 +134,6 @@ func simulate(s *scenario) (*world, error) {
 	}
 	if w.vandal != nil {
 		w.addDamage(ctx, &config)
-	}
-	if s.Transactions {
-		stop := w.addTransactions(ctx, &config)
-		defer stop()
 	}
 	if s.Compaction {
 		stop := w.addCompaction(ctx, &config)

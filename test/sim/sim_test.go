@@ -16,11 +16,9 @@ import (
 	"testing/synctest"
 )
 
-const usualSeeds = 12
-
 var (
 	firstSeed = flag.Uint64("first", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", usualSeeds, "how many seeds to run")
+	seeds     = flag.Uint64("seeds", 12, "how many seeds to run")
 	until     = flag.String("until", "", "with a planted bug: stop at the first violation of these promises, and pass over others")
 )
 
@@ -45,21 +43,11 @@ func inBubble(t *testing.T, test func(*testing.T)) {
 
 func TestEveryPromiseHoldsInSimulation(t *testing.T) { runSeeds(t, newScenario) }
 
-// maxExtraSeeds follow the others until all that is awaited has happened.
-const maxExtraSeeds = 24
-
-// runSeeds counts what happens. A seed repeats the faults but not the order of goroutines, so
-// what is rare may not happen in any of them. Name that in awaited.
-func runSeeds(t *testing.T, newScenario func(seed uint64) *scenario, awaited ...string) tally {
+func runSeeds(t *testing.T, newScenario func(seed uint64) *scenario) tally {
 	total := tally{}
-	needsAnother := func() bool {
-		done := uint64(total["seeds"])
-		lacksSome := slices.ContainsFunc(awaited, func(what string) bool { return total[what] == 0 })
-		return done < *seeds || *seeds == usualSeeds && lacksSome && done < usualSeeds+maxExtraSeeds
-	}
 	defer func() { t.Log(total) }()
 	inBubble(t, func(t *testing.T) {
-		for seed := *firstSeed; needsAnother() && (*until == "" || !t.Failed()); seed++ {
+		for seed := *firstSeed; seed < *firstSeed+*seeds && (*until == "" || !t.Failed()); seed++ {
 			s := newScenario(seed)
 			w, err := simulate(s)
 			if len(w.violations) > 0 || err != nil && *until == "" {

@@ -51,9 +51,6 @@ type world struct {
 	lives   sync.WaitGroup
 	abort   context.CancelFunc // ends the run
 	calls   atomic.Int64       // commits, and requests to the store, of all nodes
-	rift    gate               // between the brokers with odd ids and the others
-
-	logBuckets *logBuckets // nil in a run without
 
 	catalogLost atomic.Bool
 	restoring   atomic.Bool // no node may start
@@ -83,9 +80,6 @@ func newWorld(s *scenario) *world {
 		w.link = newAuditedCatalog(w)
 	}
 	w.store = newWatchedStore(w)
-	if s.LogBuckets {
-		w.addLogBuckets()
-	}
 	if s.DamageEvery > 0 {
 		w.vandal = w.newVandal()
 	}
@@ -100,10 +94,6 @@ func newWorld(s *scenario) *world {
 
 func (w *world) brokers() []*node    { return w.nodes[:w.Brokers] }
 func (w *world) compactors() []*node { return w.nodes[w.Brokers:] }
-
-func (w *world) isOdd(broker string) bool {
-	return slices.ContainsFunc(w.brokers(), func(n *node) bool { return n.name == broker && n.id%2 == 1 })
-}
 
 func (w *world) runBroker(ctx context.Context, n *node, p *process) error {
 	return broker.New(broker.Config{

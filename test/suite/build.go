@@ -29,13 +29,6 @@ func output(ctx context.Context, command ...string) (string, error) {
 	return string(text), nil
 }
 
-// runGently is for a build, which would take every core from the tests that have begun.
-// It still comes before those that only compute.
-func runGently(ctx context.Context, command ...string) error {
-	_, err := output(ctx, append([]string{"nice", "-n", "10"}, command...)...)
-	return err
-}
-
 func listPackages(ctx context.Context) ([]testPackage, error) {
 	const format = `{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}} {{.TestImports}} {{.XTestImports}}{{end}}`
 	text, err := output(ctx, "go", "list", "-f", format, "./...")
@@ -62,11 +55,12 @@ func testBinary(dir, packageDir string) string {
 // buildPrograms builds what the tests on real processes start.
 func buildPrograms(ctx context.Context, dir string, race bool) error {
 	build := []string{"go", "build", lean, "-ldflags=-w", "-buildvcs=false", "-o", dir + "/"}
-	if err := runGently(ctx, append(build, "./cmd/tarn-sql")...); err != nil {
+	if _, err := output(ctx, append(build, "./cmd/tarn-sql")...); err != nil {
 		return err
 	}
 	// tarn-sql never has the race detector: its work is DuckDB's.
-	return runGently(ctx, append(build, fmt.Sprint("-race=", race), "./cmd/tarn", "./cmd/tarn-lab")...)
+	_, err := output(ctx, append(build, fmt.Sprint("-race=", race), "./cmd/tarn", "./cmd/tarn-lab")...)
+	return err
 }
 
 // buildTests builds the packages' test binaries with one command. `go test -c` refuses two packages
@@ -81,7 +75,8 @@ func buildTests(ctx context.Context, dir string, race bool, packages []testPacka
 	for _, p := range packages {
 		command = append(command, "./"+p.dir)
 	}
-	return runGently(ctx, command...)
+	_, err = output(ctx, command...)
+	return err
 }
 
 // keepBinary copies a test binary into a buildDir. It runs in the folder of the binary's package.

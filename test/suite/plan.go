@@ -8,12 +8,8 @@ import (
 	"strings"
 )
 
-const (
-	// testTimeout ends a test that is stuck, and has it print where.
-	testTimeout = "-test.timeout=20m"
-	// A test that only computes gives way to all others, so on a slow machine it may last as long as the whole run.
-	computingTimeout = "-test.timeout=60m"
-)
+// testTimeout ends a test that is stuck, and has it print where.
+const testTimeout = "-test.timeout=20m"
 
 // maxThreads is for each test and each node that it starts. With one for every core, dozens of
 // processes would spend much of the machine on idle threads that spin.
@@ -66,11 +62,7 @@ func (pl planner) jobs(p pass, pkg testPackage, tests []string) []*job {
 func (pl planner) job(p pass, pkg testPackage, title string, tests []string, ifNew cost) *job {
 	dir := buildDir(pl.root, p.race)
 	name := p.name + " " + pkg.dir + " " + title
-	timeout := testTimeout
-	if pkg.onlyComputes() {
-		timeout = computingTimeout
-	}
-	command := []string{testBinary(dir, pkg.dir), "-test.v", "-test.paniconexit0", timeout, "-test.run", "^(" + strings.Join(tests, "|") + ")$"}
+	command := []string{testBinary(dir, pkg.dir), "-test.v", "-test.paniconexit0", testTimeout, "-test.run", "^(" + strings.Join(tests, "|") + ")$"}
 	if p.needsOneThread(pkg, title) {
 		command = append(command, "-test.cpu=1")
 	}

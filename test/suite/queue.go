@@ -8,8 +8,6 @@ import (
 const (
 	// timedShare of the cores goes to tests that have deadlines. Their load comes in bursts, which need the rest.
 	timedShare = 0.65
-	// crowdedShare takes its place while the machine is fuller than the costs say: it is slower, or has other work.
-	crowdedShare = 0.35
 	// fullShare is filled with the work that only computes. That runs at a low priority, and gives way.
 	fullShare = 1.1
 	// leastCores is counted for a cluster that only waits: it still holds ports and memory, and bursts as it starts.
@@ -38,7 +36,6 @@ func (j *job) cores() float64 { return max(j.cost.cores, leastCores) }
 // Invariant: the timed jobs that run ask for no more than their share of the cores, unless one alone does.
 type queue struct {
 	cores   float64
-	crowded bool
 	waiting []*job // longest first
 	running []*job
 }
@@ -58,10 +55,6 @@ func (q *queue) next() *job {
 			otherLoad += j.cores()
 		}
 	}
-	share := timedShare
-	if q.crowded {
-		share = crowdedShare
-	}
 	// No job overtakes a longer one of its kind, or one that needs many cores would never find them free.
 	blocked := map[bool]bool{}
 	for i, j := range q.waiting {
@@ -70,7 +63,7 @@ func (q *queue) next() *job {
 		}
 		fits := otherLoad == 0 || timedLoad+otherLoad+j.cores() <= fullShare*q.cores
 		if j.timed {
-			fits = timedLoad == 0 || timedLoad+j.cores() <= max(share*q.cores, leastTimedCores)
+			fits = timedLoad == 0 || timedLoad+j.cores() <= max(timedShare*q.cores, leastTimedCores)
 		}
 		if !fits {
 			blocked[j.timed] = true

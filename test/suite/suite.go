@@ -96,7 +96,8 @@ func prepare(ctx context.Context, pl planner, packages []testPackage, stages cha
 		})
 	}
 	installTools := sync.OnceValue(func() error {
-		return runGently(ctx, "make", "tools")
+		_, err := output(ctx, "make", "tools")
+		return err
 	})
 
 	var all sync.WaitGroup
@@ -153,9 +154,6 @@ func planPass(ctx context.Context, pl planner, p pass, packages []testPackage, t
 // work runs the jobs of every stage, and returns when the last has ended.
 func work(ctx context.Context, q *queue, stages <-chan stage, logs string, rep *report) {
 	results := make(chan result)
-	var load loadGauge
-	samples := time.NewTicker(sampleEvery)
-	defer samples.Stop()
 	for stages != nil || !q.empty() {
 		if ctx.Err() != nil {
 			q.waiting = nil
@@ -170,9 +168,6 @@ func work(ctx context.Context, q *queue, stages <-chan stage, logs string, rep *
 			return
 		}
 		select {
-		case <-samples.C:
-			load.sample()
-			q.crowded = load.isCrowded()
 		case r := <-results:
 			q.done(r.job)
 			if ctx.Err() == nil {

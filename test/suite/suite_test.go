@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -91,34 +90,5 @@ func TestAnyFailureFailsTheRun(t *testing.T) {
 	}
 	if err := (&report{out: io.Discard}).finish(); !errors.Is(err, errNoTests) {
 		t.Errorf("a run without tests gave %v", err)
-	}
-}
-
-func TestFewerJobsWithDeadlinesStartOnACrowdedMachine(t *testing.T) {
-	q := &queue{cores: 10, crowded: true}
-	q.add([]*job{{name: "first", cost: cost{9, 3}, timed: true}, {name: "second", cost: cost{8, 3}, timed: true}})
-	if got := startable(q); !slices.Equal(got, []string{"first"}) {
-		t.Errorf("while it is crowded: %q", got)
-	}
-	q.crowded = false
-	if got := startable(q); !slices.Equal(got, []string{"second"}) {
-		t.Errorf("afterwards: %q", got)
-	}
-}
-
-func TestOnlyWorkThatDoesNotGiveWayCrowdsAMachine(t *testing.T) {
-	for line, want := range map[string]bool{
-		"cpu  %d 0 0 0 0 0 0 0 0 0": true,
-		"cpu  0 %d 0 0 0 0 0 0 0 0": false, // nice
-		"cpu  0 0 0 %d 0 0 0 0 0 0": false, // idle
-		"cpu  0 0 0 0 0 0 0 %d 0 0": true,  // taken by the host
-	} {
-		var g loadGauge
-		for ticks := range 10 {
-			g.add(fmt.Sprintf(line, ticks))
-		}
-		if g.isCrowded() != want {
-			t.Errorf("%q gives a load of %.2f", line, g.average)
-		}
 	}
 }

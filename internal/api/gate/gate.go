@@ -22,7 +22,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/audit"
 )
 
 // loginTimeout bounds a login, which may have to ask the catalog.
@@ -34,8 +33,6 @@ type Config struct {
 	// Token and MonitorToken are for a port that must work without the catalog.
 	// The first passes every Rule, and the second only Monitor.
 	Token, MonitorToken string
-	// Audit takes the requests of routes whose Rule is Audited. It may be nil.
-	Audit *audit.Log
 
 	Now        func() time.Time
 	Registerer prometheus.Registerer
@@ -95,12 +92,6 @@ func (g *Router) Handle(pattern string, rule Rule, h http.Handler) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("X-Frame-Options", "DENY")
 		caller, status, err := g.admit(r, rule)
-		if rule.action != "" && caller.Session != nil {
-			var reply *auditedReply
-			reply, r = g.audited(w, r, rule, caller.Session.User())
-			w = reply
-			defer reply.record(http.StatusOK) // if the handler writes nothing
-		}
 		if err == nil {
 			h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
 			return
@@ -157,7 +148,6 @@ var (
 	errMonitor = errors.New("this token is for metrics only")
 )
 
-// admit also returns the Caller whom a Rule denies.
 func (g *Router) admit(r *http.Request, rule Rule) (_ Caller, status int, err error) {
 	if rule.public {
 		return nobody, 0, nil
@@ -183,7 +173,7 @@ func (g *Router) admit(r *http.Request, rule Rule) (_ Caller, status int, err er
 	case err != nil:
 		return nobody, http.StatusServiceUnavailable, access.ErrStale
 	case !rule.allows(caller.Rights, r):
-		return caller, http.StatusForbidden, fmt.Errorf("user %s may not do this; it needs %s", session.User(), rule.text)
+		return nobody, http.StatusForbidden, fmt.Errorf("user %s may not do this; it needs %s", session.User(), rule.text)
 	}
 	return caller, 0, nil
 }
@@ -191,11 +181,6 @@ func (g *Router) admit(r *http.Request, rule Rule) (_ Caller, status int, err er
 func (g *Router) identify(r *http.Request, rule Rule) (*access.Session, error) {
 	if !g.Secured() {
 		return access.OpenSession(), nil
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), loginTimeout)
-	defer cancel()
-	if rule.pass != "" && g.cfg.Access.Secured() {
-		return g.cfg.Access.ResumeScoped(ctx, r.PathValue(rule.pass), passScope(r.PathValue(rule.subject)), r.RemoteAddr, g.cfg.Now())
 	}
 	user, secret, basic := r.BasicAuth()
 	if !basic {
@@ -212,6 +197,8 @@ func (g *Router) identify(r *http.Request, rule Rule) (*access.Session, error) {
 	case !g.cfg.Access.Secured():
 		return nil, errToken
 	}
+	ctx, cancel := context.WithTimeout(r.Context(), loginTimeout)
+	defer cancel()
 	if basic {
 		return g.cfg.Access.Login(ctx, user, secret, r.RemoteAddr)
 	}
@@ -227,18 +214,6 @@ func same(guess, secret string) bool {
 	a, b := sha256.Sum256([]byte(guess)), sha256.Sum256([]byte(secret))
 	return secret != "" && subtle.ConstantTimeCompare(a[:], b[:]) == 1
 }
-
-// IssuePass returns what a route with the Rule Pass takes, on any broker, in place of the caller's
-// login. It opens no other route and no other subject, and dies as a token does.
-func (g *Router) IssuePass(r *http.Request, subject string, life time.Duration) string {
-	if !g.Secured() {
-		return "open"
-	}
-	return CallerOf(r).Session.ScopedToken(passScope(subject), g.cfg.Now().Add(life))
-}
-
-// passScope is never empty, which is the scope of a bearer token.
-func passScope(subject string) string { return "pass:" + subject }
 
 // Issue returns a bearer token that any broker takes in place of the password
 // until life has passed, the password changes, or the user is deleted.

@@ -11,8 +11,6 @@ type Rule struct {
 	text            string
 	public, monitor bool
 	node            bool
-	pass, subject   string // wildcards: see Pass
-	action, changed string // see Audited
 	allows          func(*access.Rights, *http.Request) bool
 }
 
@@ -35,12 +33,6 @@ var (
 // Where admits users for whom allows reports true. text completes "it needs".
 func Where(text string, allows func(*access.Rights, *http.Request) bool) Rule {
 	return Rule{text: text, allows: allows}
-}
-
-// Pass admits the holder of what IssuePass gave for a subject, as the user to whom it was given.
-// Both are in wildcards of the pattern, since it is for clients that send nothing but a URL.
-func Pass(passWildcard, subjectWildcard string) Rule {
-	return Rule{text: "a pass", pass: passWildcard, subject: subjectWildcard, allows: anyone}
 }
 
 // Cluster admits users who may do op to the cluster.

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/table/live"
 )
 
 const (
@@ -37,8 +36,8 @@ func (d duckDB) atLeast(other ...int) bool { return version(d).atLeast(other...)
 var errDuckDBCannotReadLive = &failure{http.StatusBadRequest, "BadRequestException",
 	"DuckDB 1.5.0 and 1.5.1 would give the present rows for an earlier time of live; use DuckDB 1.5.2 or later, or the namespace tables"}
 
-// amend changes the answer to a load, which has metadataJSON and settings. linkBase is empty if it may have no links.
-func (d duckDB) amend(answer object, metadataJSON []byte, settings map[string]string, hasHistory bool, linkBase string) error {
+// amend changes the answer to a load, which has metadataJSON and settings.
+func (d duckDB) amend(answer object, metadataJSON []byte, settings map[string]string, hasHistory bool) error {
 	if !hasHistory && d.atLeast(1, 5) && !d.atLeast(1, 5, 2) {
 		return errDuckDBCannotReadLive
 	}
@@ -50,9 +49,6 @@ func (d duckDB) amend(answer object, metadataJSON []byte, settings map[string]st
 	// If a commit came after its transaction began, it would fetch an earlier metadata.json for
 	// the schema. It does so before it has taken the store's address from this answer.
 	m.Log = nil
-	if linkBase != "" && d.atLeast(1, 5, 5) { // no earlier one has been tried with links
-		m.Snapshots[0].ListURL = live.ListLink(linkBase, m.Snapshots[0].ID)
-	}
 	d.limitTimeTravel(&m)
 	// Earlier versions apply settings only below a folder named metadata, which live's is not in.
 	if !d.atLeast(1, 5) {

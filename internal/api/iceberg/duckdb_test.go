@@ -31,7 +31,7 @@ func TestEachDuckDBGetsOnlyWhatItCanRead(t *testing.T) {
 		r := httptest.NewRequest("GET", "/", nil)
 		r.Header.Set("User-Agent", "duckdb/"+c.version+"(linux_amd64) python/3.11 d8cdaa33fd")
 		answer := object{}
-		if err := duckDBOf(r).amend(answer, stored.Encode(), nil, c.hasHistory, ""); err != nil {
+		if err := duckDBOf(r).amend(answer, stored.Encode(), nil, c.hasHistory); err != nil {
 			t.Fatal(err)
 		}
 		got, err := iceberg.DecodeMetadata(answer["metadata"].(json.RawMessage))
@@ -82,10 +82,10 @@ func TestAnOlderDuckDBIsKeptFromTimeTravelOnLive(t *testing.T) {
 func TestTwoReleasesOfDuckDBAreRefusedLiveAndToldWhichToUse(t *testing.T) {
 	stored := iceberg.Metadata{UUID: "u", Location: "s3://b/t", Schemas: []json.RawMessage{[]byte(`{}`)}, Snapshots: []iceberg.Snapshot{{ID: 7}}}.Encode()
 	for _, d := range []duckDB{{1, 5, 0}, {1, 5, 1}} {
-		if err := d.amend(object{}, stored, nil, false, ""); err == nil || !strings.Contains(err.Error(), "1.5.2 or later") {
+		if err := d.amend(object{}, stored, nil, false); err == nil || !strings.Contains(err.Error(), "1.5.2 or later") {
 			t.Errorf("%v gets %v for live", d, err)
 		}
-		if err := d.amend(object{}, stored, nil, true, ""); err != nil {
+		if err := d.amend(object{}, stored, nil, true); err != nil {
 			t.Errorf("%v gets %v for tables", d, err)
 		}
 	}

@@ -20,7 +20,10 @@ type Lender interface {
 
 // storeSettings go in a table's config, the one place where every engine looks.
 func (h *handler) storeSettings(r *http.Request, t *topic.Topic) (map[string]string, error) {
-	settings := h.S3.EngineSettings()
+	settings := map[string]string{"client.region": h.S3.Region, "s3.region": h.S3.Region}
+	if len(h.S3.Endpoints) > 0 {
+		settings["s3.endpoint"], settings["s3.path-style-access"] = h.S3.Endpoints[0], "true"
+	}
 	if h.Lender == nil {
 		if h.S3.AccessKey != "" && !h.gate.Secured() {
 			settings["s3.access-key-id"], settings["s3.secret-access-key"] = h.S3.AccessKey, h.S3.SecretKey

@@ -61,7 +61,7 @@ func (h *handler) planScan(r *http.Request) (any, error) {
 	}
 	scan.User = h.gate.Account(r)
 	var table live.Table
-	if isPresent(r) && scan.SnapshotID != 0 {
+	if isLive(r) && scan.SnapshotID != 0 {
 		// All scans of one statement must see the same rows, so this is not the present.
 		table, err = h.Tables.Recall(r.Context(), t.ID, scan.SnapshotID)
 	} else {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/fair"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/live"
@@ -25,14 +24,10 @@ import (
 // requestTimeout is a little less than engines wait, so that they hear why.
 const requestTimeout = 25 * time.Second
 
-// latest is the namespace that has only some topics.
-const latest = "latest"
-
-// Tables gives the three views of a topic. *live.Loader implements it.
+// Tables gives the two views of a topic. *live.Loader implements it.
 type Tables interface {
 	Committed(context.Context, topic.ID) (live.Table, error)
 	Union(context.Context, topic.ID) (live.Table, error)
-	Latest(context.Context, topic.ID) (live.Table, error)
 	Recall(ctx context.Context, id topic.ID, snapshotID int64) (live.Table, error)
 }
 
@@ -40,8 +35,6 @@ type Tables interface {
 type Config struct {
 	Topics *topic.Registry
 	Tables Tables
-	// Tails is nil if engines must read all from the store.
-	Tails Tails
 	// Planner is nil if engines must plan their own scans.
 	Planner *scanplan.Planner
 	// S3 is what engines are told of the store. A secured cluster keeps its keys back.
@@ -58,7 +51,6 @@ type handler struct {
 	Config
 	gate       *gate.Router
 	endpoints  []string
-	links      *fair.Slots
 	namespaces map[string]loadFunc
 }
 
@@ -67,7 +59,6 @@ type handler struct {
 func Mount(routes *gate.Router, cfg Config) {
 	h := &handler{Config: cfg, gate: routes.Refusing(deny), namespaces: map[string]loadFunc{
 		"live":   cfg.Tables.Union,
-		latest:   cfg.Tables.Latest,
 		"tables": cfg.Tables.Committed,
 		// Another name for tables, which is a reserved word in Flink.
 		"committed": cfg.Tables.Committed,
@@ -85,9 +76,6 @@ func Mount(routes *gate.Router, cfg Config) {
 	}
 	if cfg.Lender != nil {
 		h.route("GET", "/namespaces/{namespace}/tables/{table}/credentials", h.loadCredentials)
-	}
-	if cfg.Tails != nil {
-		h.mountTails()
 	}
 	// Engines that ignore the list of endpoints report their scans regardless.
 	h.gate.Handle("POST /v1/namespaces/{namespace}/tables/{table}/metrics", gate.User, h.serve(h.hasTable))
@@ -116,7 +104,7 @@ func (h *handler) serve(op operation) http.HandlerFunc {
 				http.SetCookie(w, cookie)
 			}
 			body = l.body
-			if !isPresent(r) {
+			if !isLive(r) {
 				if err = replyIfChanged(w, r, l.body); err == nil {
 					return
 				}
@@ -155,12 +143,12 @@ func (h *handler) listNamespaces(r *http.Request) (any, error) {
 	if parent := r.URL.Query().Get("parent"); parent != "" {
 		return object{"namespaces": [][]string{}}, h.checkNamespace(parent)
 	}
-	return object{"namespaces": [][]string{{"committed"}, {latest}, {"live"}, {"tables"}}}, nil
+	return object{"namespaces": [][]string{{"committed"}, {"live"}, {"tables"}}}, nil
 }
 
 func (h *handler) checkNamespace(name string) error {
 	if h.namespaces[name] == nil {
-		return &failure{http.StatusNotFound, "NoSuchNamespaceException", fmt.Sprintf("there is no namespace %q, only live, latest, tables and committed", name)}
+		return &failure{http.StatusNotFound, "NoSuchNamespaceException", fmt.Sprintf("there is no namespace %q, only live, tables and committed", name)}
 	}
 	return nil
 }
@@ -185,7 +173,7 @@ func (h *handler) listTables(r *http.Request) (any, error) {
 	identifiers, caller := []object{}, gate.CallerOf(r)
 	topics := h.Topics.Current()
 	for _, t := range topics.All() {
-		if caller.CanTopic(access.Read, t.Name) && hasTable(namespace, t) {
+		if caller.CanTopic(access.Read, t.Name) {
 			identifiers = append(identifiers, object{"namespace": []string{namespace}, "name": topics.TableOf(t)})
 		}
 	}
@@ -210,8 +198,6 @@ func (h *handler) findKnown(r *http.Request) (*topic.Topic, loadFunc, error) {
 	case load == nil:
 	case t == nil:
 		return nil, nil, whyUnknown(r, topics)
-	case caller.CanTopic(access.Read, t.Name) && !hasTable(r.PathValue("namespace"), t):
-		return nil, nil, live.ErrNoLatest
 	case caller.CanTopic(access.Read, t.Name):
 		return t, load, nil
 	case caller.CanTopic(access.Describe, t.Name):
@@ -272,29 +258,18 @@ func (h *handler) answerLoad(r *http.Request, t *topic.Topic, load loadFunc) (an
 	l := &loaded{body: answer}
 	l.noteIncarnation(r, t)
 	if duck := duckDBOf(r); duck != nil {
-		err = duck.amend(answer, table.Metadata, settings, !isPresent(r), h.linksFor(r, t, table))
+		err = duck.amend(answer, table.Metadata, settings, !isLive(r))
 	} else if java, uses := javaLibraryOf(r); uses {
 		var toPlan int64
-		toPlan, err = java.amend(answer, table.Metadata, settings, isPresent(r) && r.Header.Get(knowsPlansHeader) != "")
+		toPlan, err = java.amend(answer, table.Metadata, settings, isLive(r) && r.Header.Get(knowsPlansHeader) != "")
 		if toPlan != 0 {
 			l.setCookie(r, snapshotCookie, strconv.FormatInt(toPlan, 10))
 		}
 	}
-	_, isJava := javaLibraryOf(r)
-	if metadata, ok := answer["metadata"].(json.RawMessage); ok && isJava {
-		answer["metadata"] = refusingWrites(metadata)
-	}
 	return l, err
 }
 
-// isPresent reports whether a request's namespace has one snapshot, which is made for the occasion.
-func isPresent(r *http.Request) bool {
-	return r.PathValue("namespace") == "live" || r.PathValue("namespace") == latest
-}
-
-func hasTable(namespace string, t *topic.Topic) bool {
-	return namespace != latest || t.Config.KeepsLatest()
-}
+func isLive(r *http.Request) bool { return r.PathValue("namespace") == "live" }
 
 // A failure is an error in the protocol's form. Java picks its exception by Type.
 type failure struct {
@@ -318,7 +293,7 @@ func refuse(r *http.Request) (any, error) {
 		return nil, &failure{http.StatusNotFound, "NotFoundException", "this catalog has no " + r.URL.Path}
 	}
 	return nil, &failure{http.StatusForbidden, "ForbiddenException",
-		"Tarn's tables are read-only, because they are the only copy of the stream; produce to the topic to add events, and use `tarn erase` to remove some"}
+		"Tarn's tables are read-only, because they are the only copy of the stream; produce to the topic instead"}
 }
 
 func (h *handler) explain(r *http.Request, err error) *failure {
@@ -332,18 +307,11 @@ func (h *handler) explain(r *http.Request, err error) *failure {
 		}
 		return &failure{http.StatusNotFound, "NoSuchTableException", "there is no table " + name}
 	}
-	if errors.Is(err, live.ErrNoLatest) {
-		return &failure{http.StatusNotFound, "NoSuchTableException", "there is no table " + name + ", since " + err.Error()}
-	}
 	if errors.Is(err, live.ErrGreedy) {
 		return &failure{http.StatusTooManyRequests, "TooManyRequestsException", err.Error()}
 	}
 	if r.Context().Err() == nil {
-		path := r.URL.Path
-		if pass := r.PathValue("pass"); pass != "" {
-			path = strings.Replace(path, pass, "-", 1) // it is a secret
-		}
-		h.Logger.Warn("Iceberg REST request failed", "path", path, "error", err)
+		h.Logger.Warn("Iceberg REST request failed", "path", r.URL.Path, "error", err)
 	}
 	if live.Damaged(err) {
 		return &failure{http.StatusInternalServerError, "InternalServerError", err.Error()}

@@ -4,7 +4,7 @@ package kafka
 //
 //   - A newer version is answered in version 0, with UNSUPPORTED_VERSION and the
 //     list, so that the client can try again (KIP-511).
-//   - The only feature is transaction.version.
+//   - No features are reported.
 
 import (
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -31,12 +31,6 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 			resp.ApiKeys = append(resp.ApiKeys, kmsg.ApiVersionsResponseApiKey{ApiKey: int16(a.key), MinVersion: a.oldest, MaxVersion: a.newest})
 		}
 	}
-	resp.SupportedFeatures = []kmsg.ApiVersionsResponseSupportedFeature{{Name: transactionFeature, MaxVersion: transactionVersion}}
-	if resp.Version < 4 {
-		resp.SupportedFeatures[0].MinVersion = 1 // older clients fail at zero
-	}
-	resp.FinalizedFeaturesEpoch = 1
-	resp.FinalizedFeatures = []kmsg.ApiVersionsResponseFinalizedFeature{{Name: transactionFeature, MinVersionLevel: transactionVersion, MaxVersionLevel: transactionVersion}}
 	c.charge(r, 0)
 	resp.ThrottleMillis = r.throttleMillis
 	return out.Message(resp)

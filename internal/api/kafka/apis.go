@@ -22,14 +22,6 @@ func served() []*api {
 		decoded(2, 4, (*Server).offsetForLeaderEpoch),
 		decoded(0, 5, (*Server).initProducerID),
 
-		decoded(0, 3, (*Server).addPartitionsToTxn),
-		decoded(0, 4, (*Server).addOffsetsToTxn),
-		decoded(0, 5, (*Server).txnOffsetCommit),
-		decoded(0, 5, (*Server).endTxn),
-		decoded(0, 2, (*Server).listTransactions),
-		decoded(0, 0, (*Server).describeTransactions),
-		decoded(0, 0, (*Server).describeProducers),
-
 		decoded(0, 6, (*Server).findCoordinator),
 		decoded(0, 9, (*Server).joinGroup),
 		decoded(0, 5, (*Server).syncGroup),
@@ -37,10 +29,10 @@ func served() []*api {
 		decoded(0, 5, (*Server).leaveGroup),
 		newAPI(kmsg.OffsetCommit, 0, 9, (*conn).answerOffsetCommit),
 		newAPI(kmsg.OffsetFetch, 0, 9, (*conn).answerOffsetFetch),
-		decoded(0, 0, audited(awaitDurable((*Server).offsetDelete))),
+		decoded(0, 0, awaitDurable((*Server).offsetDelete)),
 		decoded(0, 6, (*Server).describeGroups),
 		decoded(0, 5, (*Server).listGroups),
-		decoded(0, 2, audited(awaitDurable((*Server).deleteGroups))),
+		decoded(0, 2, awaitDurable((*Server).deleteGroups)),
 		decoded(0, 1, (*Server).consumerGroupHeartbeat),
 		decoded(0, 1, (*Server).consumerGroupDescribe),
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -58,18 +57,6 @@ func BenchmarkProduceOf50Batches(b *testing.B) {
 func BenchmarkMetadataOf20000Partitions(b *testing.B) {
 	f, _ := wideFixture(b, 20_000)
 	pipelined(b, f.dial(), &kmsg.MetadataRequest{Version: 12})
-}
-
-func BenchmarkMetadataAmong5000TopicsOf40Partitions(b *testing.B) {
-	f := newFixture(b)
-	specs := make([]topic.Spec, 5000)
-	for i := range specs {
-		specs[i] = topic.Spec{Name: "t" + strconv.Itoa(i), Partitions: 40}
-	}
-	f.others.CreateAll(b.Context(), specs)
-	for name, topics := range map[string][]kmsg.MetadataRequestTopic{"all": nil, "one": {{Topic: new("t7")}}} {
-		b.Run(name, func(b *testing.B) { pipelined(b, f.dial(), &kmsg.MetadataRequest{Version: 12, Topics: topics}) })
-	}
 }
 
 // sparseReader has one batch for every tenth partition.

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,12 @@ import (
 )
 
 const (
+	// maxInFlight is high because some clients send one partition in a request.
+	maxInFlight = 2048
 	// windowBytes bounds a connection's waiting requests other than Produce. One
 	// that is larger goes alone, so it cannot hoard memory behind a long poll.
-	windowBytes = 256 << 10
+	windowBytes     = 256 << 10
+	readBufferBytes = 32 << 10
 
 	idleLimit   = 10 * time.Minute // as in Kafka
 	lingerLimit = time.Second
@@ -44,7 +48,6 @@ const (
 	dropShed        drop = "its client held the most of a full broker"
 	dropUnheard     drop = "failed produce without acks"
 	dropOld         drop = "older than a change to its group's offsets"
-	dropAsleep      drop = "its producer may be waiting for a lost coordinator"
 	dropStale       drop = "opened before this broker was last away"
 	dropRemade      drop = "a request that may be meant for an earlier topic of that name"
 	dropOverdue     drop = "the broker is overloaded, and its requests would time out"
@@ -63,15 +66,13 @@ type conn struct {
 	tenant *tenant // nil until the first request after the login
 	held   *shed.Conn[tenantName]
 	muted  muter
-	queue  requestQueue
+	queue  chan *request // from the reading goroutine to the writing one
 	window *semaphore.Weighted
 	// unanswered counts the requests that are queued and have no reply yet.
 	unanswered atomic.Int32
 	order      orderGuard
 	gaps       sequenceGaps
 	starvation starvation
-	sent       produceWindow
-	respelling respelling
 	groups     *groupLink
 	zoneBytes  atomic.Pointer[prometheus.Counter] // for the client id of the last request
 	client     habit.Client
@@ -93,18 +94,16 @@ type conn struct {
 	writing *phase // replies can be delivered
 
 	// Only the reading goroutine uses these.
-	in            *readBuffer
+	in            *bufio.Reader
 	paced         *pacedSocket // under in
 	sentAfter     time.Time    // no request was sent before: see dateRequests
 	newestTopicMs int64        // see dateBatches
 	who           *caller
 	parked        chan struct{} // see awaitParked
 	pipeline      intake.Pipeline
-	scavenging    scavenging
 	overdue       bool // see awaitIntake
 	narrow        bool // see fitReceiveBuffer
 	produceMoves  moves
-	tally         sendingTally
 	appender      ingest.Appender
 	writable      permit
 	mayCompare    permit            // to read what it writes: see describeProducer
@@ -125,7 +124,6 @@ type conn struct {
 	writerKeeps  int       // of held
 	offsetsAhead int       // see maxOffsetsAhead
 	ownTopics    time.Time // when it last made or deleted a topic: see conn_remade.go
-	auditedGroup string    // see auditOutsideCommit
 }
 
 // A phase is a part of a connection's life.
@@ -149,7 +147,7 @@ func newConn(s *Server, socket net.Conn, groups *groupLink) *conn {
 		opened:   groups.connection.Opened,
 		groups:   groups,
 		appender: s.cfg.WritePath.Open(),
-		queue:    requestQueue{short: make(chan *request, shortQueue)},
+		queue:    make(chan *request, maxInFlight),
 		window:   semaphore.NewWeighted(windowBytes),
 		who:      &caller{host: host, groups: groups},
 	}
@@ -160,7 +158,7 @@ func newConn(s *Server, socket net.Conn, groups *groupLink) *conn {
 		c.fetchMoves.told = c.opened
 	}
 	c.paced = newPacedSocket(c)
-	c.in = &readBuffer{source: c.paced, small: make([]byte, smallReadBytes)}
+	c.in = bufio.NewReaderSize(c.paced, readBufferBytes)
 	if s.cfg.TLS != nil {
 		c.seal(s.cfg.TLS)
 	}
@@ -171,7 +169,6 @@ func newConn(s *Server, socket net.Conn, groups *groupLink) *conn {
 		s.metrics.dropped.WithLabelValues(string(dropShed)).Inc()
 		c.abort()
 	})
-	c.in.hold = c.held.Hold
 	return c
 }
 
@@ -204,7 +201,7 @@ func (c *conn) serve(draining context.Context) {
 	})
 
 	err := c.guarded(c.readRequests)
-	close(c.queue.back())
+	close(c.queue)
 	isPeerLink := errors.Is(err, errPeerLink)
 	if c.reading.Err() == nil && !isPeerLink { // the client left, or is not worth waiting for
 		c.report(err)

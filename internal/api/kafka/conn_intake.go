@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/base/processors"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/intake"
 )
@@ -90,7 +89,6 @@ const lagSamples = 4
 // A delivery is a reply to a consumer for which there are events, until it is written.
 type delivery struct {
 	age         time.Duration // of the oldest event that it was found to lack, when the reply was made
-	waited      time.Duration // the same, from its commit
 	asked, made time.Time
 	// incomplete says that the reply had room for that event, but the broker did not have it yet.
 	incomplete bool
@@ -99,7 +97,6 @@ type delivery struct {
 func (d delivery) report(c *conn) {
 	c.server.cfg.Intake.Served(intake.Reply{
 		Source: c, Age: d.age + time.Since(d.made), Took: time.Since(d.asked), Incomplete: d.incomplete,
-		Waited: d.waited + time.Since(d.made), ShortOfCPU: processors.Short(),
 	})
 }
 
@@ -110,18 +107,14 @@ func (c *conn) beginDelivery(r *request, f *fetchCall) {
 	first, samples := rand.IntN(max(len(f.wants), 1)), 0
 	for i := 0; i < len(f.wants) && samples < lagSamples; i++ {
 		w := &f.wants[(first+i)%len(f.wants)]
-		if w.Err != nil || w.Offset >= w.LastStableOffset() {
+		if w.Err != nil || w.Offset >= w.HighWatermark {
 			continue
 		}
 		samples++
 		lag, _ := c.server.cfg.Reader.Lag(w, now) // zero if it is not known
 		if lag.Age >= c.delivery.age {
-			waited := c.server.cfg.Reader.Waited(w, now)
-			c.delivery = delivery{age: lag.Age, waited: waited, asked: r.arrived, made: now, incomplete: hasRoom && len(w.Batches) == 0}
+			c.delivery = delivery{age: lag.Age, asked: r.arrived, made: now, incomplete: hasRoom && len(w.Batches) == 0}
 		}
-	}
-	if samples > 0 {
-		c.fitToLink(r, c.delivery.age)
 	}
 }
 

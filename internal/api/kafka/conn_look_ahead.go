@@ -24,7 +24,7 @@ const (
 // canLookAhead reports whether there is a request to look at, and none before it that has ended the look.
 func (c *conn) canLookAhead() bool {
 	ended := len(c.ahead) > 0 && !c.ahead[len(c.ahead)-1].passed
-	return !ended && len(c.queue.front()) > 0 && !c.groups.old
+	return !ended && len(c.queue) > 0 && !c.groups.old
 }
 
 // lookAhead takes the next request from the queue. One that fails here fails again in its turn.
@@ -32,7 +32,7 @@ func (c *conn) lookAhead() {
 	if len(c.ahead) == 0 {
 		c.offsetsAhead = 0
 	}
-	r := <-c.queue.front()
+	r := <-c.queue
 	c.ahead = append(c.ahead, r)
 	switch r.api.key {
 	case kmsg.OffsetCommit:

@@ -13,7 +13,7 @@ import (
 
 // What things take, rounded up from measurements.
 const (
-	connCost       = 20 << 10 // stacks, and the small buffer and queue
+	connCost       = 64 << 10 // buffers, queue and stacks
 	tlsCost        = 32 << 10
 	mapEntryCost   = 96  // of a connection's bookmarks, sequenceGaps or permits, beside any name
 	fetchWantCost  = 384 // a partition, while a Fetch reads it
@@ -57,9 +57,6 @@ var appetites = map[kmsg.Key]appetite{
 	kmsg.DescribeGroups:               {once: listingBytes, tellsOfGroups: true},
 	kmsg.ConsumerGroupDescribe:        {once: listingBytes, tellsOfGroups: true},
 	kmsg.ListGroups:                   {once: listingBytes},
-	kmsg.ListTransactions:             {once: listingBytes},
-	kmsg.DescribeTransactions:         {once: listingBytes},
-	kmsg.DescribeProducers:            {once: listingBytes},
 	kmsg.DescribeACLs:                 {once: listingBytes},
 	kmsg.DeleteACLs:                   {once: listingBytes},
 	kmsg.DescribeUserSCRAMCredentials: {once: listingBytes},

@@ -38,7 +38,6 @@ type pacedSocket struct {
 
 	betweenFrames bool // no request is half read
 	producing     bool // the last request was a Produce
-	bulky         bool // the last Produce had a batch that may be full, so its producer cannot make up for a wait
 
 	quiet   bool         // the low-water mark is raised
 	drained bool         // the last read took all that there was
@@ -96,7 +95,7 @@ func (s *pacedSocket) worthPacing() bool {
 	// A client with one request at a time waits for each, and an idle broker flushes for it at once.
 	pipelining := s.c.unanswered.Load() >= 2
 	light := max(s.periodBytes, s.lastPeriodBytes) <= maxPacedBytes
-	return s.betweenFrames && s.producing && pipelining && light && !s.bulky
+	return s.betweenFrames && s.producing && pipelining && light
 }
 
 // awaitTurn sleeps until just before the next flush. It returns false if the socket is not to be paced now.

@@ -31,7 +31,7 @@ var clientsSignal = health.Signal{Name: "clients", Ratio: 2, Floor: 100 * time.M
 
 // A pathInfo is what the kernel knows of the way to one client.
 type pathInfo struct {
-	roundTrip, shortestTrip time.Duration
+	roundTrip time.Duration
 	// stuck is how long the kernel now waits to send something again, if it has had to.
 	stuck        time.Duration
 	sent, resent uint32        // packets so far

@@ -37,25 +37,6 @@ func TestAPeersLinkOutlastsTheClients(t *testing.T) {
 	expect(t, "it works after a dismissal", echoed(c.Conn, ""), true)
 }
 
-// The server counts a connection among its own until ServePeer has returned.
-func TestALinkThatIsJustBeingHandedOverOutlastsThemToo(t *testing.T) {
-	t.Parallel()
-	dismissed := make(chan struct{})
-	f := newFixture(t, echoToPeers, func(cfg *Config) {
-		serve := cfg.ServePeer
-		cfg.ServePeer = func(socket io.ReadWriteCloser) {
-			serve(socket)
-			<-dismissed
-		}
-	})
-	c := f.dial()
-	expect(t, "a new link works", echoed(c.Conn, peer.Preamble), true)
-	await := f.Dismiss(true)
-	close(dismissed)
-	await(t.Context())
-	expect(t, "it works after a dismissal", echoed(c.Conn, ""), true)
-}
-
 func TestOnlyANodeReachesASequencer(t *testing.T) {
 	ca, nodes := must(certs.NewAuthority()), x509.NewCertPool()
 	nodes.AppendCertsFromPEM(ca.Cert)

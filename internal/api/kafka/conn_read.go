@@ -1,11 +1,8 @@
 package kafka
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -88,22 +85,14 @@ func (c *conn) awaitRequest() (*request, int, error) {
 }
 
 func (c *conn) peek(n int) ([]byte, error) {
-	for {
-		var shrinkAt time.Time
-		if c.in.Buffered() < n {
-			now := time.Now()
-			shrinkAt = c.in.shrink(now)
-			_ = c.socket.SetReadDeadline(cmp.Or(shrinkAt, now.Add(idleLimit))) // if the socket is closed, the read says so
-		}
-		// A drain ends the phase and then moves the deadline, so one of them is seen.
-		if err := c.reading.Err(); err != nil {
-			return nil, err
-		}
-		head, err := c.in.Peek(n)
-		if shrinkAt.IsZero() || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return head, err
-		}
+	if c.in.Buffered() < n {
+		c.socket.SetReadDeadline(time.Now().Add(idleLimit))
 	}
+	// A drain ends the phase and then moves the deadline, so one of them is seen.
+	if err := c.reading.Err(); err != nil {
+		return nil, err
+	}
+	return c.in.Peek(n)
 }
 
 // take reads a request's frame and queues it. Every request passes here with its
@@ -159,9 +148,6 @@ func (c *conn) take(r *request, size int) error {
 	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) {
 		c.carriesEvents.Store(true)
 	}
-	if r.api.key == kmsg.InitProducerID {
-		c.starvation.idempotent.Store(true)
-	}
 	c.server.metrics.receivedBytes.Add(float64(sizeBytes + size))
 	zoneBytes := c.server.zoneBytes(r.who)
 	c.zoneBytes.Store(zoneBytes)
@@ -181,7 +167,7 @@ func (c *conn) take(r *request, size int) error {
 	}
 	queued = true
 	c.unanswered.Add(1)
-	c.enqueue(r)
+	c.queue <- r
 	return nil
 }
 

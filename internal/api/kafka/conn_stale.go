@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -50,7 +51,6 @@ func (c *conn) dateRequests(first *request) {
 		path, _ := readPathInfo(c.tcp)
 		if taken := time.Now().Add(-path.age); taken.Before(c.opened) {
 			c.sentAfter = taken
-			c.server.cfg.Transactions.Backdate(c.groups.transactions, taken)
 		}
 	}
 	c.groups.connection.Opened = c.sentAfter
@@ -155,14 +155,14 @@ func (c *conn) dateBatches(r *request) error {
 // sends it over a new connection, which no error would make most of them do.
 func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle func(*Server, context.Context, *caller, Req) Resp) *api {
 	var none Req
-	handle = audited(awaitDurable(handle))
+	handle = awaitDurable(handle)
 	return newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
 		req, err := c.decode(r)
 		if err != nil {
 			return err
 		}
 		ctx := c.charging(r.who)
-		veto := newStaleVeto(c.server.cfg.Router, c.sentAfter)
+		veto := &staleVeto{router: c.server.cfg.Router, opened: c.sentAfter}
 		checking, cancel := context.WithTimeout(ctx, changeLimit)
 		defer cancel()
 		switch err := veto.check(checking); {
@@ -188,17 +188,13 @@ type staleVeto struct {
 	router Router
 	opened time.Time // the request's connection
 
-	turn   chan struct{} // guards synced; a mutex that is held across a read would stop simulated time
-	synced time.Time     // when the last reading of the routing began
-}
-
-func newStaleVeto(router Router, opened time.Time) *staleVeto {
-	return &staleVeto{router: router, opened: opened, turn: make(chan struct{}, 1)}
+	mu     sync.Mutex
+	synced time.Time // when the last reading of the routing began
 }
 
 func (v *staleVeto) check(ctx context.Context) error {
-	v.turn <- struct{}{}
-	defer func() { <-v.turn }()
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	// An absence does not fit into a shorter time.
 	if now := time.Now(); now.Sub(v.synced) >= shortestAbsence {
 		if err := v.router.Sync(ctx); err != nil {

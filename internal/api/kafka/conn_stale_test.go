@@ -248,7 +248,7 @@ func TestAChangeStopsBetweenTwoTopicsAfterAnAbsence(t *testing.T) {
 	f := newFixture(t)
 	f.announce(route.Broker{ID: 8})
 	lapse := f.beListed()
-	veto := newStaleVeto(f.cfg.Router, time.Now())
+	veto := &staleVeto{router: f.cfg.Router, opened: time.Now()}
 	ctx := cluster.WithVeto(t.Context(), veto.check)
 	expect(t, "the first look", veto.check(ctx), nil)
 	lapse()

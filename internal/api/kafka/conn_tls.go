@@ -37,7 +37,7 @@ type patientSocket struct {
 
 func (c *conn) seal(config *tls.Config) {
 	c.sealed = &sealed{Conn: tls.Server(patientSocket{c.paced, c}, config)}
-	c.in.source = c.sealed
+	c.in.Reset(c.sealed)
 }
 
 func (s patientSocket) Read(into []byte) (int, error) {

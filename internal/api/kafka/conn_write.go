@@ -14,7 +14,6 @@ const smallReplyBytes = 64 << 10
 
 // writeReplies finishes every queued request, even once the socket is gone.
 func (c *conn) writeReplies() {
-	defer c.cancelWaking()
 	defer c.flush()
 	var lastTurn *ingest.Turn
 	for {
@@ -53,10 +52,7 @@ func (c *conn) writeReplies() {
 
 func (c *conn) nextRequest() (*request, bool) {
 	if len(c.ahead) == 0 {
-		if r, ok := receive(c, c.queue.front()); ok {
-			return r, true
-		}
-		return receive(c, c.queue.front())
+		return receive(c, c.queue)
 	}
 	r := c.ahead[0]
 	c.ahead = c.ahead[1:]
@@ -84,17 +80,10 @@ func (c *conn) reply(r *request) {
 		if err := c.begin(r); err != nil {
 			return err
 		}
-		c.groups.transactions.NoteRequest(r.arrived, r.who.isUser)
 		return r.api.answer(c, r, out)
 	})
-	c.groups.transactions.NoteAnswer()
-	c.planWaking(r.api.key)
-	took := time.Since(r.arrived)
-	if r.api.key == kmsg.Produce {
-		c.sent.answer(r.arrived.Sub(c.opened) + took)
-	}
 	c.unanswered.Add(-1)
-	c.server.metrics.latency[r.api.key].Observe(took.Seconds())
+	c.server.metrics.latency[r.api.key].Observe(time.Since(r.arrived).Seconds())
 	if err != nil || r.api.key == kmsg.Produce && r.produce.acks == 0 {
 		out.Truncate(start) // a failed request closes the connection, and acks=0 has no reply
 	} else {

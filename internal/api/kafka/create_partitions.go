@@ -33,7 +33,7 @@ func (s *Server) createPartitions(ctx context.Context, who *caller, req *kmsg.Cr
 			case asked.Count <= t.Partitions || asked.Count > topic.MaxPartitions:
 				return fmt.Errorf("%w: %s has %d, and can grow to at most %d", topic.ErrInvalidPartitions, t.Name, t.Partitions, topic.MaxPartitions)
 			}
-			return t.CheckCanGrow()
+			return nil
 		}))
 		resp.Topics = append(resp.Topics, answer)
 	}

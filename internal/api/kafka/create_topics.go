@@ -12,8 +12,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -40,35 +38,19 @@ var (
 
 func (s *Server) createTopics(ctx context.Context, who *caller, req *kmsg.CreateTopicsRequest) *kmsg.CreateTopicsResponse {
 	times := tally(req.Topics, func(t kmsg.CreateTopicsRequestTopic) string { return t.Topic })
-	outcomes := make([]topic.Creation, len(req.Topics))
-	specs := make([]topic.Spec, len(req.Topics))
-	var wanted []int
-	for i, asked := range req.Topics {
-		var err error
-		specs[i], err = s.specOf(asked)
+	resp := kmsg.NewPtrCreateTopicsResponse()
+	for _, asked := range req.Topics {
+		answer := kmsg.NewCreateTopicsResponseTopic()
+		answer.Topic = asked.Topic
+		var t *topic.Topic
+		spec, err := s.specOf(asked)
 		if times[asked.Topic] > 1 {
 			err = errRepeated
 		}
-		err = cmp.Or(who.toCreate(asked.Topic), err)
-		switch {
-		case err != nil:
-			outcomes[i].Err = err
-		case req.ValidateOnly || asked.Topic == metadataTopic:
-			outcomes[i].Topic, outcomes[i].Err = s.create(ctx, specs[i], true)
-		default:
-			wanted = append(wanted, i)
+		if err = cmp.Or(who.toCreate(asked.Topic), err); err == nil {
+			t, err = s.create(ctx, spec, req.ValidateOnly)
 		}
-	}
-	for places := range slices.Chunk(wanted, topic.MaxCreatedTogether) {
-		s.createTogether(ctx, places, specs, outcomes)
-	}
-
-	resp := kmsg.NewPtrCreateTopicsResponse()
-	for i, asked := range req.Topics {
-		answer := kmsg.NewCreateTopicsResponseTopic()
-		answer.Topic = asked.Topic
-		answer.ErrorCode, answer.ErrorMessage = explained(outcomes[i].Err)
-		if t := outcomes[i].Topic; outcomes[i].Err == nil {
+		if answer.ErrorCode, answer.ErrorMessage = explained(err); err == nil {
 			answer.TopicID, answer.NumPartitions, answer.ReplicationFactor = t.ID, t.Partitions, 1
 			for _, setting := range t.Config.Described() {
 				answer.Configs = append(answer.Configs, kmsg.CreateTopicsResponseTopicConfig{
@@ -82,19 +64,6 @@ func (s *Server) createTopics(ctx context.Context, who *caller, req *kmsg.Create
 		resp.Topics = append(resp.Topics, answer)
 	}
 	return resp
-}
-
-// createTogether makes the topics at some places of specs in one change, and fills in their outcomes.
-func (s *Server) createTogether(ctx context.Context, places []int, specs []topic.Spec, outcomes []topic.Creation) {
-	ctx, cancel := context.WithTimeout(ctx, changeLimit)
-	defer cancel()
-	chosen := make([]topic.Spec, len(places))
-	for i, place := range places {
-		chosen[i] = specs[place]
-	}
-	for i, made := range s.cfg.Topics.CreateAll(ctx, chosen) {
-		outcomes[places[i]] = made
-	}
 }
 
 func (s *Server) specOf(asked kmsg.CreateTopicsRequestTopic) (topic.Spec, error) {
@@ -145,12 +114,9 @@ func (c *conn) autoCreate(who *caller, name string) (*topic.Topic, error) {
 	}
 	// A request that has waited through this broker's absence must not bring back a topic that was deleted meanwhile.
 	s := c.server
-	veto := newStaleVeto(s.cfg.Router, c.sentAfter)
+	veto := &staleVeto{router: s.cfg.Router, opened: c.sentAfter}
 	ctx := cluster.WithVeto(c.charging(who), veto.check)
 	_, err := s.create(ctx, topic.Spec{Name: name, Partitions: s.cfg.AutoCreatePartitions}, false)
-	if err == nil {
-		s.auditor(ctx, who).add("create topic", name, fmt.Sprintf("partitions=%d, on first use", s.cfg.AutoCreatePartitions), 0)
-	}
 	if err == nil || errors.Is(err, topic.ErrExists) {
 		finder := s.topicFinder(ctx, who.to(access.Describe))
 		return finder.byName(name)

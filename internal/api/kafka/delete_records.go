@@ -5,7 +5,6 @@ package kafka
 //   - The stream loses the events at once. The table follows, unless it has a retention of its own.
 //   - Any broker answers for any partition. The request's timeout bears only on the wait for the transcript.
 //   - Other brokers may serve the deleted events for a few seconds more.
-//   - A protected topic is refused with POLICY_VIOLATION.
 
 import (
 	"context"
@@ -26,9 +25,6 @@ func (s *Server) deleteRecords(ctx context.Context, who *caller, req *kmsg.Delet
 	for _, asked := range req.Topics {
 		seeks := make([]read.Seek, len(asked.Partitions))
 		failed := s.change(ctx, who.to(access.Delete), topicRef{name: asked.Topic}, func(ctx context.Context, t *topic.Topic) error {
-			if err := t.Config.CheckUnprotected("deleting its records"); err != nil {
-				return err
-			}
 			return s.raiseStarts(ctx, t, asked.Partitions, seeks)
 		})
 		answer := kmsg.DeleteRecordsResponseTopic{Topic: asked.Topic}

@@ -2,8 +2,7 @@ package kafka
 
 // DeleteTopics, versions 0 to 6.
 //
-//   - A topic's table goes with it. Both can be undeleted for the grace period.
-//   - A protected topic is refused with POLICY_VIOLATION.
+//   - A topic's table goes with it.
 //   - The request's timeout bears only on the wait for the transcript: see awaitDurable.
 
 import (

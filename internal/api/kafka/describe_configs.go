@@ -21,9 +21,6 @@ import (
 
 type describedConfig = kmsg.DescribeConfigsResponseResourceConfig
 
-// HTTPPortSetting is told to any user who asks a broker for it alone. Tarn's commands find the HTTP routes by it.
-const HTTPPortSetting = "tarn.http.port"
-
 // maxDescribedResources bounds a reply, which is far larger than its request.
 const maxDescribedResources = 20_000
 
@@ -51,8 +48,6 @@ func (s *Server) describeConfigs(ctx context.Context, who *caller, req *kmsg.Des
 			}
 		case asked.ResourceType != kmsg.ConfigResourceTypeBroker:
 			err = errResourceType
-		case slices.Equal(asked.ConfigNames, []string{HTTPPortSetting}):
-			configs = []describedConfig{brokerConfig(HTTPPortSetting, strconv.Itoa(int(s.cfg.Router.Self().HTTPPort)))}
 		case who.onCluster(access.DescribeConfigs) != nil:
 			err = errClusterDenied
 		case asked.ResourceName != "": // the empty name asks for cluster-wide changes, and there are none
@@ -114,11 +109,9 @@ func (s *Server) brokerConfigs() (configs []describedConfig) {
 		{"num.partitions", strconv.Itoa(int(s.defaultPartitions()))},
 		{"socket.request.max.bytes", strconv.Itoa(maxProduceBytes)},
 	} {
-		configs = append(configs, brokerConfig(pair[0], pair[1]))
+		configs = append(configs, describedConfig{
+			Name: pair[0], Value: &pair[1], ReadOnly: true, Source: kmsg.ConfigSourceStaticBrokerConfig, ConfigType: kmsg.ConfigTypeString,
+		})
 	}
 	return configs
-}
-
-func brokerConfig(name, value string) describedConfig {
-	return describedConfig{Name: name, Value: &value, ReadOnly: true, Source: kmsg.ConfigSourceStaticBrokerConfig, ConfigType: kmsg.ConfigTypeString}
 }

@@ -29,7 +29,8 @@ const (
 )
 
 var (
-	errStaleTopics = errors.New("cannot read the topics from the catalog")
+	errTransactions = refusal{kerr.TransactionalIDAuthorizationFailed, "transactions are not supported"}
+	errStaleTopics  = errors.New("cannot read the topics from the catalog")
 )
 
 // A refusal is an error that knows its Kafka code.
@@ -61,7 +62,7 @@ var errorKinds = []struct {
 	{record.ErrTooLarge, kerr.MessageTooLarge},
 	{record.ErrCodec, kerr.UnsupportedCompressionType},
 	{record.ErrOldFormat, kerr.UnsupportedForMessageFormat},
-	{record.ErrControl, kerr.InvalidRecord},
+	{record.ErrTransactional, kerr.InvalidRecord},
 
 	{errUnknownTopicID, kerr.UnknownTopicID},
 	{topic.ErrNotFound, kerr.UnknownTopicOrPartition},
@@ -70,7 +71,6 @@ var errorKinds = []struct {
 	{topic.ErrInvalidPartitions, kerr.InvalidPartitions},
 	{topic.ErrInvalidConfig, kerr.InvalidConfig},
 
-	{topic.ErrProtected, kerr.PolicyViolation},
 	{limit.ErrExceeded, kerr.PolicyViolation},
 	{access.ErrInvalid, kerr.InvalidRequest},
 	{access.ErrNotFound, kerr.ResourceNotFound},
@@ -128,8 +128,8 @@ func offsetOrError(offset record.Offset, err error) (int16, int64) {
 
 // readError turns a failure to read into one that every consumer retries.
 func readError(err error) error {
-	if err == nil || errors.Is(err, topic.ErrProtected) {
-		return err
+	if err == nil {
+		return nil
 	}
 	switch errorKind(err) {
 	case kerr.OffsetOutOfRange, kerr.UnknownTopicOrPartition, kerr.UnknownTopicID, kerr.UnsupportedVersion, kerr.TopicAuthorizationFailed,

@@ -8,7 +8,7 @@ package kafka
 //   - Those of a LogAppendTime topic are cut anew, and marked (fetch_append_time.go).
 //   - A consumer gets past a hole by the batch before or after it. If there is neither,
 //     it gets a commit marker that ends no transaction. See docs/concepts/holes.md.
-//   - read_committed gets no aborted events, so the list of aborted transactions is always empty.
+//   - There are no transactions, so both isolation levels read the same.
 //   - A distant consumer that is behind may get one large batch (fetch_catchup.go).
 //   - A replay is told to prefer a spare broker (fetch_spare.go).
 //   - A partition that is named twice is answered once.
@@ -166,7 +166,6 @@ func (c *conn) finishFetch(r *request, f *fetchCall, late *read.PartitionFetch) 
 	f.chooseShown()
 	f.showFirst(late)
 	c.catchUp.note(f)
-	c.countFetched(r, f)
 
 	// A quota counts the bytes before they are compressed.
 	found := f.foundBytes()
@@ -306,7 +305,7 @@ func (c *conn) read(f *fetchCall, out *encoder) (err error) {
 	if err != nil {
 		return err
 	}
-	f.limits = read.Limits{MaxBytes: size, CommittedOnly: f.limits.CommittedOnly}
+	f.limits = read.Limits{MaxBytes: size}
 	c.poll(f)
 	return nil
 }

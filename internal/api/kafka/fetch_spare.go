@@ -19,13 +19,10 @@ import (
 )
 
 const (
-	// A replay is at least this far behind in one partition, and its fetch's partitions together lack this much.
+	// A replay is at least this far behind, and its fetch's partitions together lack this much.
 	// A live consumer that stumbled, or that met a failover, is not worth two more moves.
 	replayAge   = 15 * time.Second
 	replayBytes = 32 << 20
-	// It takes along those that are this far behind. Ages are estimates, and one partition that
-	// stayed at the writer's pace would set the time of the whole replay.
-	companionAge = 5 * time.Second
 	// caughtUpAge is how near the end a replay is when it goes back.
 	caughtUpAge = 2 * time.Second
 
@@ -109,7 +106,8 @@ func (s *steering) note(moves []move, now time.Time) {
 func (c *conn) noteGuest(r *request, f *fetchCall) {
 	for i := 0; i < len(f.wants) && !c.steering.guest; i++ {
 		if w := &f.wants[i]; w.Old && w.Err == nil {
-			c.steering.guest = c.server.routes(r.who).Slot(w.Topic.Place(w.Partition)).ID != c.server.cfg.Router.Self().ID
+			id, _ := w.Topic.Place(w.Partition)
+			c.steering.guest = c.server.routes(r.who).Lane(id).ID != c.server.cfg.Router.Self().ID
 		}
 	}
 }
@@ -127,29 +125,27 @@ type review struct {
 	guest  bool
 
 	toWriters, toSpares []move
-	bytes               int64         // that toSpares lack
-	oldest              time.Duration // of their lags
+	bytes               int64 // that toSpares lack
 }
 
 func (v *review) consider(w *read.PartitionFetch, lag read.Lag, known bool) {
-	id, slot := w.Topic.Place(w.Partition)
+	id, _ := w.Topic.Place(w.Partition)
 	switch {
 	case !known:
-	case lag.Age >= companionAge && v.routes.Writes(v.self):
+	case lag.Age >= replayAge && v.routes.Writes(v.self):
 		if spare, ok := v.routes.Replayer(id); ok {
 			v.toSpares = append(v.toSpares, move{w, spare.ID, "spare"})
 			v.bytes += lag.Bytes
-			v.oldest = max(v.oldest, lag.Age)
 		}
 	case lag.Age <= caughtUpAge && v.guest:
-		if writer := v.routes.Slot(id, slot).ID; writer != v.self {
+		if writer := v.routes.Lane(id).ID; writer != v.self {
 			v.toWriters = append(v.toWriters, move{w, writer, "writer"})
 		}
 	}
 }
 
 func (v *review) moves() []move {
-	if v.bytes < replayBytes || v.oldest < replayAge {
+	if v.bytes < replayBytes {
 		return v.toWriters
 	}
 	return append(v.toSpares, v.toWriters...)

@@ -101,17 +101,3 @@ func TestOnlyAClientThatMayBeSentToTheSpareIsShownIt(t *testing.T) {
 		expect(t, software, fmt.Sprint(p.Leader, p.Replicas, p.ISR), want)
 	}
 }
-
-func TestAReplayTakesAlongPartitionsThatSeemLessFarBehind(t *testing.T) {
-	f := withAnother(t, 8)
-	for want, ages := range map[int][]time.Duration{
-		0: {replayAge - time.Second, companionAge},
-		2: {replayAge, companionAge, companionAge - time.Second},
-	} {
-		v := review{routes: f.cfg.Router.Current(), self: f.cfg.Router.Self().ID}
-		for _, age := range ages {
-			v.consider(&read.PartitionFetch{Topic: f.topic}, read.Lag{Age: age, Bytes: replayBytes}, true)
-		}
-		expect(t, fmt.Sprint("those sent of ", ages), len(v.moves()), want)
-	}
-}

@@ -11,15 +11,11 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/group"
-	"github.com/tarnhq/tarn/internal/stream/transaction"
 )
 
-// A groupLink is what the group and transaction requests of one connection share.
+// A groupLink is what the group requests of one connection share.
 // Only the writing goroutine uses it, but for its atomic fields.
 type groupLink struct {
-	transactions *transaction.Session
-	cancelWaking func() // see planWaking
-
 	connection group.Connection
 	old        bool // a request has been refused for the connection's age, so it is being closed
 	hasJoined  bool // some group
@@ -33,10 +29,6 @@ type groupLink struct {
 	seeking   bool   // it has joined or sought, and made no other commit since
 	seekWaits atomic.Bool
 	lastSeek  atomic.Pointer[time.Time] // when the last was answered, or the first could follow
-}
-
-func (s *Server) newGroupLink() *groupLink {
-	return &groupLink{transactions: s.cfg.Transactions.Accept(), connection: s.cfg.Groups.Accept()}
 }
 
 // joined notes a successful JoinGroup or SyncGroup, at which a run of seeks may begin.
@@ -80,12 +72,6 @@ func (l *groupLink) ordered(request func(group.Connection) error) error {
 	}
 	err := request(l.connection)
 	l.old = errors.Is(err, group.ErrOldConnection)
-	return err
-}
-
-// closeIfOld returns the error of a request about transactions, and has the connection closed if that asks for it.
-func (l *groupLink) closeIfOld(err error) error {
-	l.old = l.old || errors.Is(err, transaction.ErrOldConnection) && l.transactions.Greeted()
 	return err
 }
 

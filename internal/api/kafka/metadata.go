@@ -130,9 +130,8 @@ func leadersOf(topics []described, routes *route.Table) []route.Broker {
 			continue
 		}
 		for _, share := range d.topic.Shares() {
-			for leader := range routes.BrokersOf(share.Lane) {
-				leaders[leader.ID] = leader
-			}
+			leader := routes.Lane(share.Lane)
+			leaders[leader.ID] = leader
 		}
 	}
 	return slices.Collect(maps.Values(leaders))
@@ -226,7 +225,6 @@ func (s *Server) encodeDescribed(out *encoder, version int16, d described, layou
 	if d.err == nil {
 		layout.topic = d.topic
 		layout.aliases = aliases.of(d.topic)
-		layout.respelled = aliases.respelled
 		layout.offline = version >= 5
 		layout.epochs = version >= 7
 		layout.flexible = out.Flexible

@@ -42,7 +42,7 @@ func granted(g fanout.Grant, t *topic.Topic) aliasing {
 // leader returns the id under which a partition's broker takes it.
 func (a aliasing) leader(routes *route.Table, t *topic.Topic, partition int32) int32 {
 	id, slot := t.Place(partition)
-	broker := routes.Slot(id, slot).ID
+	broker := routes.Lane(id).ID
 	if a.count == 0 {
 		return broker
 	}
@@ -60,29 +60,28 @@ func aliasID(broker, i int32) int32 {
 
 // aliases are those of one client.
 type aliases struct {
-	asked     int32 // the connections to each broker that its id asks for
-	grant     fanout.Grant
-	respelled *respelled // nil unless the client tells brokers apart by their addresses
+	asked int32 // the connections to each broker that its id asks for
+	grant fanout.Grant
 }
 
 // aliasesFor chooses them for a reply to Metadata.
 func (c *conn) aliasesFor(who *caller, req *kmsg.MetadataRequest, topics []described) aliases {
 	habits := c.client.Profile()
-	if who.connections > 1 && !habits.ConfusedByAliases {
+	if habits.ConfusedByAliases {
+		return aliases{}
+	}
+	if who.connections > 1 {
 		return aliases{asked: who.connections}
 	}
 	// Other clients may have the producer's host and id, and only an idempotent one may see aliases.
 	// When a reply lacks an id, the client sends again what was in flight to it, whatever its retries.
-	if !habits.OnePartitionPerRequest || !c.starvation.idempotent.Load() {
+	if !habits.OnePartitionPerRequest || !c.starvation.produced.Load() {
 		return aliases{}
 	}
 
 	client := c.fanoutClient(who)
 	grant := c.server.cfg.Fanout.Of(client)
 	if grant.Run == 0 {
-		return aliases{}
-	}
-	if habits.ConfusedByAliases && !c.tryRespelling() {
 		return aliases{}
 	}
 	// It may write to more topics than were seen while it starved.
@@ -96,11 +95,7 @@ func (c *conn) aliasesFor(who *caller, req *kmsg.MetadataRequest, topics []descr
 	if grant.Aging() || !equalGrants(next, grant) {
 		_ = c.server.cfg.Fanout.Replace(c.working, client, grant, next) // or the old one serves
 	}
-	chosen := aliases{grant: c.server.cfg.Fanout.Of(client)}
-	if habits.ConfusedByAliases {
-		chosen.respelled = &respelled{withTLS: c.sealed != nil, ids: map[int32]int32{}}
-	}
-	return chosen
+	return aliases{grant: c.server.cfg.Fanout.Of(client)}
 }
 
 func (a aliases) of(t *topic.Topic) aliasing {
@@ -133,21 +128,17 @@ func (a aliases) addTo(brokers []route.Broker, routes *route.Table, router Route
 		}
 		dealt := a.of(t)
 		for partition := range t.Partitions {
-			ids[dealt.leader(routes, t, partition)] = routes.Slot(t.Place(partition))
+			id, _ := t.Place(partition)
+			ids[dealt.leader(routes, t, partition)] = routes.Lane(id)
 		}
 	}
 
 	all := slices.Clip(brokers)
 	for _, id := range slices.Sorted(maps.Keys(ids)) {
-		alias := ids[id]
-		if alias.ID == id {
-			continue
+		if alias := ids[id]; alias.ID != id {
+			alias.ID = id
+			all = append(all, alias)
 		}
-		alias.ID = id
-		if a.respelled != nil {
-			alias = a.respelled.add(alias)
-		}
-		all = append(all, alias)
 	}
 	return all
 }

@@ -19,7 +19,6 @@ type layoutKey struct {
 	topic                     *topic.Topic
 	routes                    *route.Table
 	aliases                   aliasing
-	respelled                 *respelled // of one reply, or nil
 	sole                      soleLeader
 	replayers                 bool // list them as replicas
 	offline, epochs, flexible bool // what the version has
@@ -34,9 +33,6 @@ type layoutCache struct {
 }
 
 func (c *layoutCache) get(key layoutKey) []byte {
-	if key.respelled != nil {
-		return key.encode()
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	layout, ok := c.layouts[key]
@@ -56,9 +52,6 @@ func (k layoutKey) encode() []byte {
 	out.Length(int(k.topic.Partitions))
 	for partition := range k.topic.Partitions {
 		leader := k.aliases.leader(k.routes, k.topic, partition)
-		if k.respelled != nil {
-			leader = k.respelled.idOf(leader)
-		}
 		if k.sole.chosen {
 			leader = k.sole.id
 		}

@@ -1,17 +1,13 @@
 package kafka
 
 import (
-	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
-
-	"github.com/tarnhq/tarn/internal/state/nodestats"
 )
 
 const (
@@ -21,20 +17,17 @@ const (
 	// maxOffenceLines how many such lines a second there can be in all.
 	offenceLogGap   = time.Minute
 	maxOffenceLines = 2
-	// limitedMemory is how long the console names a producer after it was last seen at a ceiling.
-	limitedMemory = 30 * time.Second
 )
 
 // fairShare is a reason for slowing a client. The others are the kinds of quota.
 const fairShare = "fair_share"
 
-// offenders names, in metrics and in the log, the clients that are slowed, cut off, or held back by their own settings.
+// offenders names, in metrics and in the log, the clients that are slowed or cut off.
 type offenders struct {
-	logger         *slog.Logger
-	lines          *rate.Limiter
-	seconds        *prometheus.CounterVec
-	closed         *prometheus.CounterVec
-	limitedSeconds *prometheus.CounterVec
+	logger  *slog.Logger
+	lines   *rate.Limiter
+	seconds *prometheus.CounterVec
+	closed  *prometheus.CounterVec
 
 	mu     sync.Mutex
 	byName map[tenantName]*offender // without hosts
@@ -43,14 +36,11 @@ type offenders struct {
 type offender struct {
 	seen   time.Time
 	logged map[string]time.Time // by reason
-
-	limited   nodestats.Limited
-	limitedAt time.Time
 }
 
 func newOffenders(logger *slog.Logger, registerer prometheus.Registerer) *offenders {
 	with := promauto.With(registerer)
-	o := &offenders{
+	return &offenders{
 		logger: logger, lines: rate.NewLimiter(maxOffenceLines, maxOffenders), byName: map[tenantName]*offender{},
 		seconds: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_kafka_throttled_seconds_total",
@@ -60,40 +50,7 @@ func newOffenders(logger *slog.Logger, registerer prometheus.Registerer) *offend
 			Name: "tarn_kafka_shed_connections_total",
 			Help: "Connections that were closed because their client held the most of a broker that was full. It names the last 32 such clients.",
 		}, []string{"user", "client_id"}),
-		limitedSeconds: with.NewCounterVec(prometheus.CounterOpts{
-			Name: "tarn_kafka_producer_limited_seconds_total",
-			Help: "Time for which a setting of a producer's own limited the throughput of its connections. It names the last 32 such clients.",
-		}, []string{"user", "client_id", "setting"}),
 	}
-	o.limitedSeconds.WithLabelValues("", "", "") // so that a sum is zero, and not absent
-	return o
-}
-
-func (o *offenders) limited(who nodestats.Limited, topic string, period time.Duration, level slog.Level) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	name := tenantName{user: who.User, clientID: who.ClientID}
-	if o.note(name, who.Setting) {
-		o.logger.Log(context.Background(), level, "a producer's throughput is limited by its own settings",
-			"user", who.User, "client_id", who.ClientID, "host", who.Host, "topic", topic, "setting", who.Setting, "advice", who.Advice)
-	}
-	o.byName[name].limited = who
-	o.byName[name].limitedAt = time.Now()
-	o.limitedSeconds.WithLabelValues(who.User, who.ClientID, who.Setting).Add(period.Seconds())
-}
-
-// LimitedProducers returns those that their own settings have held back lately, by user and client id.
-func (s *Server) LimitedProducers() (all []nodestats.Limited) {
-	o := s.offenders
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, known := range o.byName {
-		if time.Since(known.limitedAt) < limitedMemory {
-			all = append(all, known.limited)
-		}
-	}
-	slices.SortFunc(all, nodestats.Limited.Compare)
-	return all
 }
 
 func (o *offenders) slowed(name tenantName, reason string, by time.Duration) {
@@ -146,6 +103,5 @@ func (o *offenders) forgetOldest() {
 	delete(o.byName, oldest)
 	labels := prometheus.Labels{"user": oldest.user, "client_id": oldest.clientID}
 	o.seconds.DeletePartialMatch(labels)
-	o.limitedSeconds.DeletePartialMatch(labels)
 	o.closed.Delete(labels)
 }

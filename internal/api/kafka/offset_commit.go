@@ -58,11 +58,7 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 		// its seeks must still be taken, so it is not put out of the group.
 		_ = groups.Renew(ctx, call.req.Group)
 	}
-	resp := call.response()
-	if call.member.Generation < 0 {
-		c.auditOutsideCommit(ctx, r.who, call, resp)
-	}
-	return c.respond(r, resp, out)
+	return c.respond(r, call.response(), out)
 }
 
 // beginCommit sets r.commit, unless the request cannot be decoded.

@@ -2,7 +2,7 @@ package kafka
 
 // OffsetFetch, versions 0 to 9. From version 8 it takes many groups.
 //
-// Others than members read offsets, so
+// With no transactions, every offset is stable. Others than members read offsets, so
 // the member and epoch of version 9 are not checked. What is asked twice is
 // answered once.
 
@@ -34,10 +34,9 @@ func (c *conn) answerOffsetFetch(r *request, out *encoder) error {
 
 func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
 	resp := new(kmsg.OffsetFetchResponse)
-	from := group.Fetcher{Coordinator: s.cfg.Groups, StableOnly: req.RequireStable}
 	if req.Version >= 8 {
 		resp.Groups = forGroups(s.groupHelpers, mergeGroups(req.Groups), func(g kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
-			return s.groupOffsets(ctx, who, from, g)
+			return s.groupOffsets(ctx, who, g)
 		})
 		return resp
 	}
@@ -49,7 +48,7 @@ func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetF
 	for _, t := range req.Topics {
 		asked.Topics = append(asked.Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: t.Topic, Partitions: t.Partitions})
 	}
-	found := s.groupOffsets(ctx, who, from, asked)
+	found := s.groupOffsets(ctx, who, asked)
 	resp.ErrorCode = found.ErrorCode
 	for _, t := range found.Topics {
 		out := kmsg.OffsetFetchResponseTopic{Topic: t.Topic}
@@ -78,7 +77,7 @@ func mergeGroups(asked []kmsg.OffsetFetchRequestGroup) (merged []kmsg.OffsetFetc
 }
 
 // groupOffsets answers for one group. Null topics ask for all.
-func (s *Server) groupOffsets(ctx context.Context, who *caller, from group.Fetcher, req kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
+func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
 	var partitions []group.Partition
 	for _, t := range req.Topics {
 		for _, p := range t.Partitions {
@@ -91,10 +90,10 @@ func (s *Server) groupOffsets(ctx context.Context, who *caller, from group.Fetch
 	switch {
 	case err != nil:
 	case req.Topics == nil:
-		offsets, err = from.FetchAll(ctx, req.Group)
+		offsets, err = s.cfg.Groups.FetchAll(ctx, req.Group)
 		offsets = slices.DeleteFunc(offsets, func(o group.Offset) bool { return who.onTopic(access.Describe, o.Topic) != nil })
 	default:
-		offsets, err = from.Fetch(ctx, req.Group, partitions)
+		offsets, err = s.cfg.Groups.Fetch(ctx, req.Group, partitions)
 	}
 	if err == nil {
 		err = s.resolveLogStarts(ctx, offsets)
@@ -115,10 +114,6 @@ func (s *Server) groupOffsets(ctx context.Context, who *caller, from group.Fetch
 		t, code := &resp.Topics[len(resp.Topics)-1], resp.ErrorCode
 		if denied := who.onTopic(access.Describe, o.Topic); denied != nil && code == 0 {
 			o.Offset, code = noCommit, errorCode(denied)
-		}
-		if o.Offset == groupstore.Unstable && from.StableOnly {
-			o.Offset = noCommit
-			code = kerr.UnstableOffsetCommit.Code
 		}
 		t.Partitions = append(t.Partitions, kmsg.OffsetFetchResponseGroupTopicPartition{
 			Partition: o.Index, Offset: o.At, LeaderEpoch: o.LeaderEpoch, Metadata: &o.Metadata, ErrorCode: code,

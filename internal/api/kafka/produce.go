@@ -13,7 +13,7 @@ package kafka
 //   - So is an unknown producer, which may then start anywhere. It is never
 //     UNKNOWN_PRODUCER_ID.
 //   - The log start offset of a reply is not looked up, and says 0.
-//   - A batch of a transaction also waits for the ledger (produce_transaction.go).
+//   - Transactions are refused.
 
 import (
 	"fmt"
@@ -21,7 +21,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
@@ -39,7 +38,6 @@ func (c *conn) startProduce(r *request) error {
 	if err := c.admitProduce(r, &finder); err != nil {
 		return err
 	}
-	c.countProduced(r)
 	c.appender.Append(&p.Request)
 	return nil
 }
@@ -61,7 +59,6 @@ func (r *request) produced() {
 // answerProduce runs in the writing goroutine, once every batch has its result.
 func (c *conn) answerProduce(r *request, out *encoder) error {
 	p := r.produce
-	c.confirmTransaction(r)
 	habits := c.client.Profile()
 	for ref, batches := range p.byTopic() {
 		for i := range batches {
@@ -97,13 +94,11 @@ const (
 type produceCall struct {
 	ingest.Request // Batches has one element for each partition, in the request's order
 
-	acks            int16
-	mayBeLate       bool
-	transactionalID string
-	receipt         txn.Receipt
-	topics          []produceTopic
-	nameBytes       int // of topics
-	done            chan struct{}
+	acks          int16
+	transactional bool
+	topics        []produceTopic
+	nameBytes     int // of topics
+	done          chan struct{}
 
 	// See produce_inflate.go.
 	inflated    claim
@@ -141,9 +136,6 @@ func (p *produceCall) reset() {
 	p.Batches = emptied(p.Batches)
 	p.topics = emptied(p.topics)
 	p.nameBytes = 0
-	p.transactionalID = ""
-	p.receipt = txn.Receipt{}
-	p.mayBeLate = false
 	if cap(p.Batches) > maxPooledBatches || cap(p.topics) > maxPooledBatches {
 		p.Batches = nil
 		p.topics = nil

@@ -48,7 +48,6 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 	}
 	c.charge(r, len(r.body)+grownBytes)
 	p.refuseKeyless()
-	c.watchWindow(r)
 
 	p.applyTimestampRules(time.Now().UnixMilli())
 
@@ -65,8 +64,6 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 	if c.client.FollowsLeaderChanges(r.version, r.who.clientID) {
 		c.order.protect(p, c.viewpoint(r))
 	}
-
-	c.joinTransaction(r)
 	return nil
 }
 
@@ -139,8 +136,11 @@ func (p *produceCall) refuseKeyless() {
 
 // refusal says why all of p's batches are refused, if they are.
 func (p *produceCall) refusal() error {
-	if p.acks < -1 || p.acks > 1 {
+	switch {
+	case p.acks < -1 || p.acks > 1:
 		return errAcks
+	case p.transactional:
+		return errTransactions
 	}
 	return nil
 }

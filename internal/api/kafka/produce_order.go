@@ -74,7 +74,7 @@ func (g *orderGuard) insists(id lane.ID, routing route.Viewpoint) bool {
 		return false
 	}
 	// Once the lane has been back, its next move is a new matter.
-	if routing.Left(id, time.Now()) == 0 || routing.Departures().Of(id).After(r.first) {
+	if !routing.Left(id, time.Now()) || routing.Departures().Of(id).After(r.first) {
 		delete(g.refused, id)
 		return false
 	}

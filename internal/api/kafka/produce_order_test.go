@@ -198,7 +198,7 @@ func TestARestartedBrokerRefusesOnlyClientsThatMetadataWillSendElsewhere(t *test
 	f := newFixture(t)
 	f.announce(route.Broker{ID: 8})
 	f.log.judge = func(b *ingest.Batch) error {
-		if id, _ := b.Topic.Place(b.Partition); b.Follows != nil && b.Follows.Left(id, time.Now()) != 0 {
+		if id, _ := b.Topic.Place(b.Partition); b.Follows != nil && b.Follows.Left(id, time.Now()) {
 			return ingest.ErrOvertaken
 		}
 		return nil

@@ -4,7 +4,7 @@ package kafka
 //
 // A broker cannot tell at a client's first Metadata what it is for, or how much it will
 // send. But a producer that starves keeps all five of its requests in flight, and
-// each is for another partition. It is then granted many times the connections,
+// each is for another partition. It is then granted eight times the connections,
 // and is refused some batches, which makes it ask for Metadata. That repeats until it is fed.
 
 import (
@@ -21,19 +21,14 @@ import (
 const (
 	// idempotentWindow is how many requests an idempotent producer keeps in flight on a connection.
 	idempotentWindow = 5
-	// A connection is watched for starvedFor before each step, and until it has sent starvedRequests.
-	starvedFor      = 300 * time.Millisecond
-	starvedRequests = 3 * idempotentWindow
+	// starvedFor is how long a connection is watched before each step.
+	starvedFor = 1500 * time.Millisecond
 	// widening is by how much each step multiplies the connections.
-	widening = 32
-	// With leastRun partitions to a connection, each has its turn within four round trips. With
-	// five the window would have room while they wait, and the client's threads would spin.
+	widening = 8
+	// With leastRun partitions to a connection, each has its turn within two round trips.
 	leastRun = 8
 	// mostGranted is about the most connections of one client. Each is a thread there.
 	mostGranted = 512
-	// After an outage all producers starve at once. A broker grants grantedPerSecond
-	// connections, so that it sees them come, and can stop once it is crowded.
-	grantedPerSecond = mostGranted
 	// mostSampled bounds what a connection remembers of its requests.
 	mostSampled = 64
 	// A client asks only about the topics for which it was refused. So for promptFor all its
@@ -45,14 +40,10 @@ const (
 
 // A starvation watches one connection.
 type starvation struct {
-	// idempotent says that it has asked for a producer id here, or used one.
-	idempotent atomic.Bool
-	// producer is that of the last idempotent batch, if the client sends one partition in a request.
-	producer atomic.Pointer[record.ProducerID]
+	produced atomic.Bool // it has carried an idempotent batch, of a client that sends one partition in a request
 
 	// The rest is the reading goroutine's.
-	reminders int  // of the client's present grant, since it was last fed
-	was       bool // starved, when it was last judged
+	reminders int // of the client's present grant, since it was last fed
 
 	// These are about the requests since began.
 	began     time.Time
@@ -60,18 +51,12 @@ type starvation struct {
 	requests  int
 	filled    int       // how many of them filled the window
 	sampled   []sampled // the first few, each once
-	steady    bool      // a batch has had several events
 	prompting bool      // it is being made to ask for Metadata
 }
 
 type sampled struct {
 	topic     topic.ID
 	partition int32
-}
-
-func (s *starvation) carries(producer record.ProducerID) bool {
-	last := s.producer.Load()
-	return last != nil && *last == producer
 }
 
 // starved reports whether more connections would have helped.
@@ -83,30 +68,23 @@ func (s *starvation) starved() bool {
 
 // feedStarved is for a request that is about to be submitted.
 func (c *conn) feedStarved(r *request) {
-	habits := c.client.Profile()
-	hasAsked := r.who.connections > 1 && !habits.ConfusedByAliases
-	if !habits.OnePartitionPerRequest || hasAsked || len(r.produce.Batches) != 1 {
+	if !c.client.Profile().OnePartitionPerRequest || r.who.connections > 1 || len(r.produce.Batches) != 1 {
 		return
 	}
 	b, s := &r.produce.Batches[0], &c.starvation
 	if b.Err != nil || b.Producer == record.NoProducer || r.produce.acks == 0 {
 		return
 	}
-	if !s.carries(b.Producer) {
-		s.producer.Store(new(b.Producer))
-		s.idempotent.Store(true)
-	}
-	if r.arrived.Sub(s.began) >= starvedFor && s.requests >= starvedRequests {
-		s.was = s.starved()
-		if !s.was {
+	s.produced.Store(true)
+	if r.arrived.Sub(s.began) >= starvedFor {
+		if !s.starved() {
 			s.reminders = 0 // it will need more if it asks for Metadata where it has not produced
 		}
-		s.prompting = s.was && c.widen(r.who)
+		s.prompting = s.starved() && c.widen(r.who)
 		s.began = time.Now()
 		s.grant = c.server.cfg.Fanout.Of(c.fanoutClient(r.who))
 		s.requests = 0
 		s.filled = 0
-		s.steady = false
 		s.sampled = s.sampled[:0]
 	}
 
@@ -117,7 +95,6 @@ func (c *conn) feedStarved(r *request) {
 	}
 
 	s.requests++
-	s.steady = s.steady || b.Count > 1
 	if c.unanswered.Load() >= idempotentWindow-1 {
 		s.filled++
 	}
@@ -130,9 +107,6 @@ func (c *conn) feedStarved(r *request) {
 // widen reports whether Metadata would now give a starved client more connections.
 func (c *conn) widen(who *caller) bool {
 	server, s := c.server, &c.starvation
-	if c.client.Profile().ConfusedByAliases && !c.mayRespell() {
-		return false
-	}
 	client := c.fanoutClient(who)
 	if !server.cfg.Fanout.Of(client).Same(s.grant) {
 		s.reminders = 0
@@ -164,15 +138,8 @@ func (c *conn) widen(who *caller) bool {
 	if run == 0 {
 		run = partitionsAt(server.cfg.Router.Self().ID, routes, topics)
 	}
-	run /= widening
-	if s.steady {
-		run = 0 // its partitions will all be ready again in each round, so it would need every step
-	}
-	next := extended(s.grant, topics, run, known)
+	next := extended(s.grant, topics, run/widening, known)
 	if equalGrants(next, s.grant) {
-		return false
-	}
-	if !server.granting.AllowN(time.Now(), connectionsOf(next, known)) {
 		return false
 	}
 	if err := server.cfg.Fanout.Replace(c.working, client, s.grant, next); err != nil {
@@ -187,7 +154,7 @@ func (c *conn) widen(who *caller) bool {
 func partitionsAt(broker int32, routes *route.Table, topics []*topic.Topic) (count int32) {
 	for _, t := range topics {
 		for partition := range t.Partitions {
-			if routes.Slot(t.Place(partition)).ID == broker {
+			if id, _ := t.Place(partition); routes.Lane(id).ID == broker {
 				count++
 			}
 		}
@@ -213,14 +180,6 @@ func extended(g fanout.Grant, more []*topic.Topic, run int32, known *topic.Set) 
 	}
 	next.Run = max(run, leastRun, (partitions+mostGranted-1)/mostGranted)
 	return next
-}
-
-func connectionsOf(g fanout.Grant, known *topic.Set) int {
-	partitions := 0
-	for _, id := range g.Topics {
-		partitions += int(known.ByID(id).Partitions)
-	}
-	return partitions / int(g.Run)
 }
 
 func equalGrants(a, b fanout.Grant) bool { return a.Run == b.Run && slices.Equal(a.Topics, b.Topics) }

@@ -32,9 +32,10 @@ type moves struct {
 	turnedAway time.Time
 }
 
-// due reports whether a partition has left since the client was last told, and at least patience ago.
+// due reports whether a partition's lane has left since the client was last told, and at least patience ago.
 func (m *moves) due(departures route.Departures, t *topic.Topic, partition int32, patience time.Duration) bool {
-	left := departures.OfSlot(t.Place(partition))
+	id, _ := t.Place(partition)
+	left := departures.Of(id)
 	return left.After(m.told) && time.Since(left) >= patience
 }
 

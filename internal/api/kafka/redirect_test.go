@@ -66,7 +66,7 @@ func TestAClientThatStaysAfterAMoveIsServedInTheEnd(t *testing.T) {
 	f := newFixture(t)
 	stop := f.announce(f.cfg.Router.Self())
 	f.log.judge = func(b *ingest.Batch) error {
-		if id, _ := b.Topic.Place(b.Partition); b.Follows != nil && b.Follows.Left(id, time.Now()) != 0 {
+		if id, _ := b.Topic.Place(b.Partition); b.Follows != nil && b.Follows.Left(id, time.Now()) {
 			return ingest.ErrOvertaken
 		}
 		return nil

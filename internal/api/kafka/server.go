@@ -37,7 +37,6 @@ import (
 	"github.com/tarnhq/tarn/internal/api/shed"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/audit"
 	"github.com/tarnhq/tarn/internal/state/fanout"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/quota"
@@ -47,8 +46,6 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/intake"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
-	"github.com/tarnhq/tarn/internal/stream/traffic"
-	"github.com/tarnhq/tarn/internal/stream/transaction"
 	"github.com/tarnhq/tarn/internal/table/expire"
 )
 
@@ -58,9 +55,6 @@ type Config struct {
 	AwaitTranscript func(context.Context) error
 	// TranscriptOwes, if set, reports whether the bucket lacks a catalog key's value all the same, because it is damaged.
 	TranscriptOwes func(ctx context.Context, key string) bool
-
-	// Audit takes the requests that change something. It may be nil.
-	Audit *audit.Log
 
 	// Guard bounds how many producers a user starts.
 	Guard *limit.Guard
@@ -75,12 +69,8 @@ type Config struct {
 	Reader      Reader
 	Deleter     *expire.Queue
 	Groups      *group.Coordinator
-
-	Transactions *transaction.Coordinator
-
-	Quotas  *quota.Registry
-	Traffic *traffic.Meter
-	Fanout  *fanout.Registry // without it, only those who ask get more connections
+	Quotas      *quota.Registry
+	Fanout      *fanout.Registry // without it, only those who ask get more connections
 	// Users is nil in an open cluster, and TLS for a plain listener. A caller whose
 	// certificate TLS has verified is another broker, and may do everything.
 	Users *access.Registry
@@ -126,14 +116,12 @@ type Router interface {
 type Reader interface {
 	Fetch(context.Context, []read.PartitionFetch, read.Limits)
 	Lag(*read.PartitionFetch, time.Time) (_ read.Lag, known bool)
-	Waited(*read.PartitionFetch, time.Time) time.Duration
-	LinkHasRoomFor(bytesPerSecond float64)
 	ListOffsets(context.Context, []read.Seek)
 }
 
 // Limits bound a Server's memory. Zero takes the default.
 type Limits struct {
-	Connections int // 100,000
+	Connections int // 10,000
 	// RequestBytes is for requests, from their reading until they are carried
 	// out: 1 GiB. Half is for Produce as sent, three eighths are for what that
 	// decompresses to, and one eighth is for the rest.
@@ -141,7 +129,7 @@ type Limits struct {
 	// ResponseBytes is for replies to Fetch and Metadata, until the socket has taken them: 512 MiB.
 	ResponseBytes int
 	// ConnectionBytes is for the connections themselves, and all else that they keep: 1 GiB.
-	// Each takes at least 20 KiB, or 52 with TLS, so this may allow fewer than Connections.
+	// Each takes at least 64 KiB, or 96 with TLS, so this may allow fewer than Connections.
 	ConnectionBytes int
 }
 
@@ -169,7 +157,6 @@ type Server struct {
 	stopping  atomic.Pointer[time.Time] // see BeginStop
 	strangers strangers
 	dropLog   rate.Sometimes
-	granting  *rate.Limiter // of connections, to starved producers
 
 	groupHelpers chan struct{} // see forGroups
 
@@ -189,12 +176,11 @@ func NewServer(cfg Config) *Server {
 	cfg.Intake = cmp.Or(cfg.Intake, intake.New(nil, nil))
 	eighth := cmp.Or(cfg.Limits.RequestBytes, 1<<30) / 8
 	replies := cmp.Or(cfg.Limits.ResponseBytes, 512<<20)
-	connections := cmp.Or(cfg.Limits.Connections, 100_000)
+	connections := cmp.Or(cfg.Limits.Connections, 10_000)
 	s := &Server{
 		cfg:       cfg,
 		apis:      newAPITable(),
 		dropLog:   rate.Sometimes{Interval: dropLogGap},
-		granting:  rate.NewLimiter(grantedPerSecond, 4*grantedPerSecond),
 		places:    make(chan struct{}, connections),
 		offenders: newOffenders(cfg.Logger, cfg.Registerer),
 
@@ -248,7 +234,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) admit(draining context.Context, socket net.Conn, conns *sync.WaitGroup) {
 	select {
 	case s.places <- struct{}{}:
-		groups := s.newGroupLink() // here, in the order of acceptance
+		groups := &groupLink{connection: s.cfg.Groups.Accept()} // here, in the order of acceptance
 		conns.Go(func() {
 			defer func() { <-s.places }()
 			s.open.serve(draining, newConn(s, socket, groups))

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"cmp"
 	"net"
 	"syscall"
 	"time"
@@ -67,19 +66,6 @@ func limitReceiveBuffer(socket *net.TCPConn, bytes int) {
 	})
 }
 
-// limitPace has the kernel space a socket's packets out, or with zero no longer.
-func limitPace(socket *net.TCPConn, bytesPerSecond int) {
-	const noLimit = -1
-	conn, err := socket.SyscallConn()
-	if err != nil {
-		return
-	}
-	// A socket that cannot be tuned works all the same.
-	_ = conn.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(bytesPerSecond, noLimit))
-	})
-}
-
 func readPathInfo(socket *net.TCPConn) (path pathInfo, ok bool) {
 	conn, err := socket.SyscallConn()
 	if err != nil {
@@ -92,7 +78,6 @@ func readPathInfo(socket *net.TCPConn) (path pathInfo, ok bool) {
 	}
 	path = pathInfo{roundTrip: time.Duration(info.Rtt) * time.Microsecond, sent: info.Data_segs_out, resent: info.Total_retrans}
 	path.clientFull = time.Duration(info.Rwnd_limited) * time.Microsecond
-	path.shortestTrip = time.Duration(info.Min_rtt) * time.Microsecond
 	path.unsent = info.Notsent_bytes
 	if info.Data_segs_out == 0 {
 		path.age = time.Duration(info.Last_data_sent) * time.Millisecond

@@ -12,8 +12,6 @@ func newRawSocket(net.Conn) *rawSocket { return nil }
 func (*rawSocket) setLowWater(int) error { return nil }
 func (*rawSocket) readNow([]byte) int    { return -1 }
 
-func limitPace(*net.TCPConn, int) {}
-
 func readPathInfo(*net.TCPConn) (pathInfo, bool) { return pathInfo{}, false }
 
 func limitReceiveBuffer(*net.TCPConn, int) {}

@@ -20,17 +20,17 @@ func guardOf(subject string) access.Resource {
 	return access.Topic(name)
 }
 
-// MayRead reports whether rights allow reading a subject. It holds for producers too, since a serializer looks its schema up.
-func MayRead(rights *access.Rights, subject string) bool {
+// mayRead holds for producers too, since a serializer looks its schema up.
+func mayRead(rights *access.Rights, subject string) bool {
 	return rights.Allows(access.Read, guardOf(subject)) || rights.Allows(access.Write, guardOf(subject))
 }
 
 var (
 	readRule = gate.Where("Read or Write on the subject's topic", func(rights *access.Rights, r *http.Request) bool {
-		return MayRead(rights, subjectOf(r))
+		return mayRead(rights, subjectOf(r))
 	})
 	readSettingRule = gate.Where("Read or Write on the subject's topic, if there is a subject", func(rights *access.Rights, r *http.Request) bool {
-		return subjectOf(r) == schema.Global || MayRead(rights, subjectOf(r))
+		return subjectOf(r) == schema.Global || mayRead(rights, subjectOf(r))
 	})
 	registerRule = gate.Where("Write on the subject's topic", func(rights *access.Rights, r *http.Request) bool {
 		return rights.Allows(access.Write, guardOf(subjectOf(r)))
@@ -46,7 +46,7 @@ var (
 // readable returns the subjects that r's sender may read.
 func readable(s *schema.Set, r *http.Request) []*schema.Subject {
 	rights := gate.CallerOf(r).Rights
-	return slices.DeleteFunc(s.Subjects(), func(subject *schema.Subject) bool { return !MayRead(rights, subject.Name) })
+	return slices.DeleteFunc(s.Subjects(), func(subject *schema.Subject) bool { return !mayRead(rights, subject.Name) })
 }
 
 // readableID reports whether a schema is a version of one of them, deleted or not.
@@ -54,6 +54,6 @@ func readable(s *schema.Set, r *http.Request) []*schema.Subject {
 func readableID(s *schema.Set, r *http.Request, id schema.ID) bool {
 	rights := gate.CallerOf(r).Rights
 	return rights.Super() || slices.ContainsFunc(s.Subjects(), func(subject *schema.Subject) bool {
-		return slices.ContainsFunc(subject.Upto(schema.Purged), func(v schema.Version) bool { return v.ID == id }) && MayRead(rights, subject.Name)
+		return slices.ContainsFunc(subject.Upto(schema.Purged), func(v schema.Version) bool { return v.ID == id }) && mayRead(rights, subject.Name)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/schema"
 )
 
@@ -41,7 +40,6 @@ func (h *handler) setLevel(r *http.Request) (any, error) {
 	if level == "" {
 		return nil, fmt.Errorf(`%w: the request has no "compatibility"`, schema.ErrInvalidLevel)
 	}
-	gate.AuditDetail(r, string(level))
 	_, err := h.Schemas.SetLevel(r.Context(), subjectOf(r), level)
 	return object{"compatibility": level}, err
 }
@@ -70,7 +68,6 @@ func (h *handler) setMode(r *http.Request) (any, error) {
 	if mode == "" {
 		return nil, fmt.Errorf(`%w: the request has no "mode"`, schema.ErrInvalidMode)
 	}
-	gate.AuditDetail(r, string(mode))
 	_, err := h.Schemas.SetMode(r.Context(), subjectOf(r), mode, flag(r, "force"))
 	return object{"mode": mode}, err
 }

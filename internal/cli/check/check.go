@@ -118,9 +118,6 @@ func (a *audit) run(ctx context.Context) error {
 	if err := a.settle(ctx, subject{name: "users"}, func(ctx context.Context, p *pass) error { return p.users(ctx) }); err != nil {
 		return err
 	}
-	if err := a.settle(ctx, subject{name: "transactions"}, func(ctx context.Context, p *pass) error { return p.ledger(ctx) }); err != nil {
-		return err
-	}
 	if err := a.settle(ctx, subject{name: "schemas"}, func(ctx context.Context, p *pass) error { return p.schemas(ctx) }); err != nil {
 		return err
 	}
@@ -137,7 +134,7 @@ func (a *audit) run(ctx context.Context) error {
 	var lanesErr error
 	var lanes sync.WaitGroup
 	lanes.Go(func() {
-		lanesErr = a.settle(ctx, subject{name: "lanes"}, func(ctx context.Context, p *pass) error { return p.lanes(ctx, topics) })
+		lanesErr = a.settle(ctx, subject{name: "lanes"}, func(ctx context.Context, p *pass) error { return p.lanes(ctx, index.BandsInUse(topics)) })
 	})
 	err = each(topics.All(), func(t *topic.Topic) error {
 		return a.settle(ctx, subjectOf(t), func(ctx context.Context, p *pass) error { return p.table(ctx, t) })
@@ -191,7 +188,7 @@ var ownFolders = []string{cluster.Folder, gc.Folder, backup.Folder, backup.Spill
 // newer than the audit's reading of the catalog.
 func (a *audit) weigh(ctx context.Context) error {
 	r := &a.report
-	for object, err := range inspect.ListAll(ctx, a.Store, "") {
+	for object, err := range a.Store.List(ctx, "") {
 		if err != nil {
 			return err
 		}

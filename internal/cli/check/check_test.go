@@ -179,8 +179,6 @@ func TestEachKindOfDamageIsFoundAndNamed(t *testing.T) {
 		{"damaged rows", check.Files, func(s *scene) string { return s.change(s.files[0], flip(30)) }},
 		{"damaged Parquet footer", check.Files, func(s *scene) string { return s.change(s.files[0], flip(-9)) }},
 		{"damaged block", check.Files, func(s *scene) string { return s.change(s.unfolded, flip(30)) }},
-		{"damaged trailer", check.Files, func(s *scene) string { return s.change(s.unfolded, flip(-12)) }},
-		{"short trailer", check.Files, func(s *scene) string { return s.change(s.unfolded, cut) }},
 		{"wrong timestamps in the index", check.Files, func(s *scene) string {
 			return s.commit(func(p *index.Proposal) bool { p.Info.Runs[2].MaxTimestamp--; return true }, yes)
 		}},

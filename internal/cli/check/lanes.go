@@ -3,8 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
+	"sync"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -24,80 +23,43 @@ type joint struct {
 	tail   []*lane.Entry // with records that the table lacks
 }
 
-// lanes audits those of some topics, a band at a time.
-func (p *pass) lanes(ctx context.Context, topics *topic.Set) error {
-	err := each(index.BandsInUse(topics), func(band index.Band) error {
-		return p.judge(subject{name: fmt.Sprint("band ", band)}, p.band(ctx, topics, band))
+// lanes audits the lanes below a bound, a band at a time.
+func (p *pass) lanes(ctx context.Context, bands []index.Band) error {
+	err := each(bands, func(band index.Band) error {
+		return p.judge(subject{name: fmt.Sprint("band ", band)}, p.band(ctx, band))
 	})
 	if err != nil {
 		return err
 	}
-	if err := p.holdAgainstListing(ctx, segment.Folder, lane.Folder); err != nil || p.Depth == Names {
-		return err
-	}
-	return p.trailers(ctx)
+	return p.holdAgainstListing(ctx, segment.Folder, lane.Folder)
 }
 
-func (p *pass) band(ctx context.Context, known *topic.Set, band index.Band) error {
-	tenants, at, err := p.readTenants(ctx, known, band)
-	if err != nil || len(tenants) == 0 {
+func (p *pass) band(ctx context.Context, band index.Band) error {
+	topics, view, err := p.readTopics(ctx)
+	if err != nil {
 		return err
 	}
-	// Joints first, because the catalog keeps a revision for seconds only.
-	together, togetherErr := p.readJoints(ctx, at, tenants)
-	if inspect.Unreachable(togetherErr) {
-		return togetherErr
-	}
-	log, logErr := p.readBand(ctx, band)
-
 	var ids []lane.ID
-	for _, tenant := range tenants {
-		ids = append(ids, tenant.Lane)
+	for id := band.FirstLane(); index.BandOf(id) == band; id++ {
+		if len(topics.Tenants(id)) > 0 {
+			ids = append(ids, id)
+		}
 	}
-	return each(slices.Compact(ids), func(id lane.ID) error {
+	read := sync.OnceValues(func() (*lane.BandLog, error) { return p.readBand(ctx, band) })
+	return each(ids, func(id lane.ID) error {
 		s := subject{name: fmt.Sprint("lane ", id)}
+		// Joints first, because the catalog keeps a revision for seconds only.
 		joints, err := confirmed(ctx, func(ctx context.Context) ([]joint, error) {
-			if togetherErr == nil {
-				return slices.DeleteFunc(slices.Clone(together), func(j joint) bool { return j.Lane != id }), nil
-			}
-			// The damage may be another lane's.
-			return p.readJoints(ctx, at, slices.DeleteFunc(slices.Clone(tenants), func(t topic.Tenant) bool { return t.Lane != id }))
+			return p.readJoints(ctx, view.Revision, id, topics.Tenants(id))
 		})
 		if err := p.judge(s, err); err != nil {
 			return err
 		}
-		err = logErr
-		if err == nil {
-			err = p.history(ctx, s, id, log)
-		}
-		if err := p.judge(s, err); err != nil {
+		if err := p.judge(s, p.history(ctx, s, id, read)); err != nil {
 			return err
 		}
 		return each(joints, func(j joint) error { return p.judge(subjectOf(j.Topic), p.joint(ctx, j)) })
 	})
-}
-
-// readTenants reads again the known topics of a band, and returns their shares of it in the order of the lanes.
-func (p *pass) readTenants(ctx context.Context, known *topic.Set, band index.Band) (tenants []topic.Tenant, _ catalog.Revision, _ error) {
-	var keys []catalog.Range
-	for _, id := range band.Lanes() {
-		for _, tenant := range known.Tenants(id) {
-			keys = append(keys, topic.Key(tenant.Topic.Name))
-		}
-	}
-	slices.SortFunc(keys, func(a, b catalog.Range) int { return strings.Compare(a.Start, b.Start) })
-	view, err := p.Catalog.Read(ctx, catalog.Latest, slices.Compact(keys)...)
-	if err != nil {
-		return nil, 0, err
-	}
-	topics, err := topic.NewSet(slices.Concat(view.Ranges...))
-	if err != nil {
-		return nil, 0, err
-	}
-	for _, id := range band.Lanes() {
-		tenants = append(tenants, topics.Tenants(id)...)
-	}
-	return tenants, view.Revision, nil
 }
 
 func (p *pass) readBand(ctx context.Context, band index.Band) (*lane.BandLog, error) {
@@ -110,7 +72,11 @@ func (p *pass) readBand(ctx context.Context, band index.Band) (*lane.BandLog, er
 
 // history checks that a lane's entries are dense, and that a broker could
 // rebuild its producers' state.
-func (p *pass) history(ctx context.Context, s subject, id lane.ID, band *lane.BandLog) error {
+func (p *pass) history(ctx context.Context, s subject, id lane.ID, read func() (*lane.BandLog, error)) error {
+	band, err := read()
+	if err != nil {
+		return err
+	}
 	if err := band.Damaged[id.InBand()]; err != nil {
 		return err
 	}
@@ -121,9 +87,8 @@ func (p *pass) history(ctx context.Context, s subject, id lane.ID, band *lane.Ba
 	return inspect.Confirm(ctx, func(ctx context.Context) error { return inspect.History(ctx, p.log, id, checkpoint, entries) })
 }
 
-// readJoints takes tenants of one band.
-func (p *pass) readJoints(ctx context.Context, at catalog.Revision, tenants []topic.Tenant) ([]joint, error) {
-	ranges := []catalog.Range{tenants[0].Lane.Band().NewestEntry()}
+func (p *pass) readJoints(ctx context.Context, at catalog.Revision, id lane.ID, tenants []topic.Tenant) ([]joint, error) {
+	ranges := []catalog.Range{id.Band().NewestEntry()}
 	for _, tenant := range tenants {
 		ranges = append(ranges, catalog.Key(index.RootKey(tenant.Topic.ID)))
 	}
@@ -131,18 +96,18 @@ func (p *pass) readJoints(ctx context.Context, at catalog.Revision, tenants []to
 	if err != nil {
 		return nil, err
 	}
-	newest, err := lane.DecodeBandEntries(view.Ranges[0])
+	newest, err := id.EntriesIn(view.Ranges[0])
 	if err != nil {
 		return nil, err
 	}
+	newest = append(newest, new(lane.Entry))
 	joints, queries := make([]joint, len(tenants)), make([]lane.Query, len(tenants))
 	for i, tenant := range tenants {
 		root, err := index.DecodeRoot(view.First(1 + i))
 		if err != nil {
 			return nil, err
 		}
-		id := tenant.Lane
-		joints[i] = joint{Tenant: tenant, root: root, newest: append(id.In(newest), new(lane.Entry))[0]}
+		joints[i] = joint{Tenant: tenant, root: root, newest: newest[0]}
 		queries[i] = lane.Query{Lane: id, Folded: lane.FoldedTo(tenant.Slots(), root.Folded(id))}
 	}
 	tails, err := p.log.Tails(ctx, at, queries...)
@@ -200,7 +165,7 @@ func (p *pass) joint(ctx context.Context, j joint) error {
 	if err != nil || p.Depth == Files {
 		return err
 	}
-	if err := p.compare(ctx, j.Topic, pieces, readUncommitted); err != nil {
+	if err := p.compare(ctx, j.Topic, pieces); err != nil {
 		return err
 	}
 	return p.compareEnds(ctx, j.Topic, ends)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -15,7 +14,6 @@ import (
 	"github.com/tarnhq/tarn/internal/cli/wire"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
-	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -106,19 +104,9 @@ func (c *cursor) advance() {
 	}
 }
 
-// A block has every event that got an offset, and a table file only those that were committed.
-const (
-	readUncommitted = iota
-	readCommitted
-)
-
 // compare fetches the pieces' offsets as a consumer would. Each partition's
 // pieces must be in order.
-func (a *audit) compare(ctx context.Context, t *topic.Topic, pieces []piece, isolation int8) error {
-	pieces, err := a.withoutUnhidden(ctx, t, pieces)
-	if err != nil {
-		return err
-	}
+func (a *audit) compare(ctx context.Context, t *topic.Topic, pieces []piece) error {
 	cursors := map[int32]*cursor{}
 	for _, p := range pieces {
 		if cursors[p.partition] == nil {
@@ -128,7 +116,6 @@ func (a *audit) compare(ctx context.Context, t *topic.Topic, pieces []piece, iso
 	}
 	return a.ask(ctx, t, func(client *wire.Client) (progress, done bool, failed error) {
 		request := fetchOf(t, cursors)
-		request.IsolationLevel = isolation
 		if len(request.Topics[0].Partitions) == 0 {
 			return false, true, nil
 		}
@@ -159,19 +146,6 @@ func (a *audit) compare(ctx context.Context, t *topic.Topic, pieces []piece, iso
 		}
 		return progress, false, failed
 	})
-}
-
-// withoutUnhidden leaves out the pieces with holes while brokers may still serve events that were erased from them.
-func (a *audit) withoutUnhidden(ctx context.Context, t *topic.Topic, pieces []piece) ([]piece, error) {
-	isSparse := func(p piece) bool { return p.sparse }
-	if !slices.ContainsFunc(pieces, isSparse) {
-		return pieces, nil
-	}
-	erasures, err := erasure.ReadRecords(ctx, a.Catalog, erasure.Keys)
-	if slices.ContainsFunc(erasures, func(r erasure.Record) bool { return r.TopicID == t.ID && !r.Stage.IsHidden() }) {
-		pieces = slices.DeleteFunc(pieces, isSparse)
-	}
-	return pieces, err
 }
 
 func fetchOf(t *topic.Topic, cursors map[int32]*cursor) *kmsg.FetchRequest {

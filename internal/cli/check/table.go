@@ -29,9 +29,6 @@ func (p *pass) table(ctx context.Context, of *topic.Topic) error {
 	if err != nil {
 		return err
 	}
-	if err := p.nameExtracts(ctx, of); err != nil {
-		return err
-	}
 	w := p.witness(s)
 	for _, proposal := range t.Proposals {
 		if proposal.HasObject() {
@@ -77,20 +74,6 @@ func (p *pass) table(ctx context.Context, of *topic.Topic) error {
 		if err != nil || p.Depth == Files {
 			return err
 		}
-		return p.judge(s, p.compare(ctx, of, pieces, readCommitted))
+		return p.judge(s, p.compare(ctx, of, pieces))
 	})
-}
-
-// nameExtracts keeps the files of the namespace "latest" from counting as garbage. They are a cache, so their loss is no violation.
-func (a *audit) nameExtracts(ctx context.Context, of *topic.Topic) error {
-	if !of.Config.KeepsLatest() {
-		return nil
-	}
-	objects, _, err := index.ReadExtracts(ctx, a.Catalog, of.ID, 0)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, object := range objects {
-		a.named[object] = true
-	}
-	return err
 }

@@ -18,12 +18,11 @@ import (
 // A Grant stands for one ACL for each of its operations on each of its resources.
 // As a filter, what it leaves empty selects all.
 type Grant struct {
-	User, Host       string
-	Operations       []string // Kafka's names
-	Topics, Groups   []string // a name, a prefix followed by *, or *
-	TransactionalIDs []string
-	Cluster          bool
-	Permission       kmsg.ACLPermissionType
+	User, Host     string
+	Operations     []string // Kafka's names
+	Topics, Groups []string // a name, a prefix followed by *, or *
+	Cluster        bool
+	Permission     kmsg.ACLPermissionType
 }
 
 type aclFilter = kmsg.DeleteACLsRequestFilter
@@ -41,7 +40,6 @@ func (g Grant) filters() (filters []aclFilter, _ error) {
 	}
 	named(kmsg.ACLResourceTypeTopic, g.Topics...)
 	named(kmsg.ACLResourceTypeGroup, g.Groups...)
-	named(kmsg.ACLResourceTypeTransactionalId, g.TransactionalIDs...)
 	if g.Cluster {
 		named(kmsg.ACLResourceTypeCluster, access.Cluster.Name)
 	}
@@ -94,7 +92,7 @@ func (b Brokers) AddACLs(ctx context.Context, out io.Writer, g Grant) error {
 			return aclError(result.ErrorCode, result.ErrorMessage)
 		}
 	}
-	return printACLs(Printer{Out: out}, acls)
+	return printACLs(out, acls)
 }
 
 // DeleteACLs deletes the ACLs that a Grant selects, and prints them.
@@ -103,7 +101,7 @@ func (b Brokers) DeleteACLs(ctx context.Context, out io.Writer, g Grant) error {
 	if err != nil {
 		return err
 	}
-	return printACLs(Printer{Out: out}, acls)
+	return printACLs(out, acls)
 }
 
 func (b Brokers) deleteACLs(ctx context.Context, g Grant) ([]aclFilter, error) {
@@ -131,7 +129,7 @@ func (b Brokers) deleteACLs(ctx context.Context, g Grant) ([]aclFilter, error) {
 }
 
 // ListACLs prints the ACLs of a user, or with no name, all.
-func (b Brokers) ListACLs(ctx context.Context, p Printer, user string) error {
+func (b Brokers) ListACLs(ctx context.Context, out io.Writer, user string) error {
 	all, _ := Grant{User: user}.filters() // only an operation can be wrong
 	resp, err := exchange[*kmsg.DescribeACLsResponse](ctx, b, &kmsg.DescribeACLsRequest{
 		ResourceType: all[0].ResourceType, ResourcePatternType: all[0].ResourcePatternType,
@@ -151,41 +149,25 @@ func (b Brokers) ListACLs(ctx context.Context, p Printer, user string) error {
 			})
 		}
 	}
-	return printACLs(p, acls)
+	return printACLs(out, acls)
 }
 
 func aclError(code int16, message *string) error {
 	return refused(kerr.ErrorForCode(code), *cmp.Or(message, new("")))
 }
 
-type aclLine struct {
-	User       string `json:"user"`
-	Permission string `json:"permission"`
-	Operation  string `json:"operation"`
-	On         string `json:"on"`
-	Name       string `json:"name"`
-	Host       string `json:"host"`
-}
-
-func (l aclLine) String() string {
-	return strings.Join([]string{l.User, l.Permission, l.Operation, l.On, l.Name, l.Host}, "\t")
-}
-
-func printACLs(p Printer, acls []aclFilter) error {
-	lower := func(s fmt.Stringer) string { return strings.ToLower(s.String()) }
-	var lines []aclLine
+func printACLs(out io.Writer, acls []aclFilter) error {
+	var lines []string
 	for _, a := range acls {
 		name := *a.ResourceName
 		if a.ResourcePatternType == kmsg.ACLResourcePatternTypePrefixed {
 			name += access.Wildcard
 		}
-		lines = append(lines, aclLine{strings.TrimPrefix(*a.Principal, access.UserPrefix), lower(a.PermissionType), lower(a.Operation), lower(a.ResourceType), name, *a.Host})
+		what := strings.ToLower(fmt.Sprintf("%v\t%v\t%v", a.PermissionType, a.Operation, a.ResourceType))
+		lines = append(lines, fmt.Sprintf("%s\t%s\t%s\t%s\n", strings.TrimPrefix(*a.Principal, access.UserPrefix), what, name, *a.Host))
 	}
-	slices.SortFunc(lines, func(a, b aclLine) int { return cmp.Compare(a.String(), b.String()) })
-	return p.Print(lines, func(table io.Writer) {
-		fmt.Fprintln(table, "USER\tPERMISSION\tOPERATION\tON\tNAME\tHOST")
-		for _, line := range lines {
-			fmt.Fprintln(table, line)
-		}
-	})
+	slices.Sort(lines)
+	table := newTable(out)
+	fmt.Fprint(table, "USER\tPERMISSION\tOPERATION\tON\tNAME\tHOST\n", strings.Join(lines, ""))
+	return table.Flush()
 }

@@ -1,5 +1,5 @@
-// Package client is the everyday commands. They use a stock Kafka client and the
-// brokers' HTTP routes, so they can do nothing that a user's program could not.
+// Package client is the everyday commands: status, topic, produce, consume, user, acl and quota.
+// They use a stock Kafka client, so they can do nothing that a user's could not.
 package client
 
 import (
@@ -23,26 +23,12 @@ import (
 const (
 	connectTimeout = 10 * time.Second
 	requestTimeout = 60 * time.Second
-	// windUpTime is how long an interrupted command goes on, to save what it has done.
-	windUpTime = 2 * time.Second
 )
 
 // Brokers are the Kafka addresses of one or more of a cluster's brokers.
 type Brokers struct {
 	Seeds []string
 	Login login.Login
-	// HTTP has the URLs of some brokers' HTTP ports. Without any, the brokers are asked.
-	HTTP []string
-}
-
-// windingUp returns a context that ends windUpTime after ctx does.
-func windingUp(ctx context.Context) (context.Context, context.CancelCauseFunc) {
-	later, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	forget := context.AfterFunc(ctx, func() {
-		time.AfterFunc(windUpTime, func() { cancel(errors.New("interrupted while the brokers had yet to answer")) })
-	})
-	context.AfterFunc(later, func() { forget() })
-	return later, cancel
 }
 
 // connect returns a client once a broker has answered it. Left alone, a Kafka
@@ -56,9 +42,6 @@ func (b Brokers) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Client, 
 	defer cancel()
 	if err := client.Ping(ctx); err != nil {
 		client.Close()
-		if errors.Is(ctx.Err(), context.Canceled) {
-			return nil, ctx.Err()
-		}
 		if errors.Is(err, kerr.SaslAuthenticationFailed) {
 			return nil, fmt.Errorf("wrong password for user %q, or no such user", b.Login.User)
 		}

@@ -36,7 +36,6 @@ func PassHoles(ctx context.Context, client *kgo.Client, topic string, positions 
 	for leader, wants := range byLeader {
 		request := kmsg.NewPtrFetchRequest()
 		request.MinBytes = 1
-		request.IsolationLevel, _ = client.OptValue(kgo.FetchIsolationLevel).(int8)
 		request.Topics = []kmsg.FetchRequestTopic{{Topic: topic, TopicID: details[topic].ID, Partitions: wants}}
 		reply, err := request.RequestWith(ctx, client.Broker(int(leader)))
 		if err != nil || len(reply.Topics) == 0 {

@@ -29,24 +29,13 @@ type Production struct {
 	Headers   []kgo.RecordHeader
 	// Typed says that a person types the lines, for whom an interrupt is one way to end them.
 	Typed bool
-
-	// Unless Raw is set, JSON lines are encoded if the topic has an Avro or Protobuf schema.
-	Raw      bool
-	SchemaID int    // in place of the topic's latest
-	Message  string // of a Protobuf schema
-	// Tally, if set, is told how many events are saved.
-	Tally func(done, all int64)
 }
 
 // Produce sends each line of in as an event, until in or ctx ends. It returns
 // no error only if all of in is saved.
 func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produced, error) {
 	var tally Produced
-	// An interrupt stops the reading, but what was read is still delivered, if that is soon.
-	lasting, end := windingUp(ctx)
-	defer end(nil)
 	options := []kgo.Opt{
-		kgo.WithContext(lasting),
 		kgo.DefaultProduceTopic(p.Topic),
 		kgo.MaxBufferedBytes(maxBufferedBytes),
 		kgo.MaxBufferedRecords(1 << 18),
@@ -63,12 +52,9 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produ
 	if _, err := lookUp(ctx, kadm.NewClient(client), p.Topic); err != nil {
 		return tally, err
 	}
-	encoder, err := b.newEncoder(ctx, p)
-	if err != nil {
-		return tally, err
-	}
 
-	delivery, cancel := context.WithCancelCause(lasting)
+	// An interrupt stops the reading, but what was read is still delivered.
+	delivery, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
 	lines, stop := io.Pipe()
 	go func() { // may outlive the call, because a read of a terminal cannot be interrupted
@@ -81,7 +67,6 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produ
 	}
 
 	var acked atomic.Int64
-	var unfit error
 	scanner := bufio.NewScanner(lines)
 	scanner.Buffer(nil, maxLineBytes)
 	for scanner.Scan() && scanner.Err() == nil { // after an error comes half a line
@@ -93,21 +78,12 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produ
 			continue
 		}
 		record := p.record(line)
-		if encoder.value == nil {
-			tally.inspect(record.Value)
-		}
-		unfit = encoder.encode(record)
-		if unfit != nil {
-			break
-		}
+		tally.inspect(record.Value)
 		client.Produce(delivery, record, func(_ *kgo.Record, err error) {
 			if err != nil {
 				cancel(topicError(p.Topic, err, ""))
-				return
-			}
-			saved := acked.Add(1)
-			if p.Tally != nil {
-				p.Tally(saved, 0)
+			} else {
+				acked.Add(1)
 			}
 		})
 	}
@@ -119,10 +95,6 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produ
 		return tally, fmt.Errorf("only %d events are known to be saved: %w", tally.Saved, err)
 	}
 	switch err := scanner.Err(); {
-	case unfit != nil && tally.Saved == 0:
-		return tally, fmt.Errorf("nothing was saved: line %d %w", tally.lines, unfit)
-	case unfit != nil:
-		return tally, fmt.Errorf("line %d %w; the %d events before it are saved, and no others", tally.lines, unfit, tally.Saved)
 	case err == nil, err == context.Canceled && p.Typed:
 		return tally, nil
 	case err == context.Canceled:

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -74,11 +73,11 @@ func (b Brokers) alterQuotas(ctx context.Context, out io.Writer, w Whom, ops []k
 			return quotaError(entry.ErrorCode, entry.ErrorMessage)
 		}
 	}
-	return b.ListQuotas(ctx, Printer{Out: out})
+	return b.ListQuotas(ctx, out)
 }
 
 // ListQuotas prints all quotas, in their order of precedence.
-func (b Brokers) ListQuotas(ctx context.Context, p Printer) error {
+func (b Brokers) ListQuotas(ctx context.Context, out io.Writer) error {
 	resp, err := exchange[*kmsg.DescribeClientQuotasResponse](ctx, b, kmsg.NewPtrDescribeClientQuotasRequest())
 	if err != nil {
 		return err
@@ -86,24 +85,24 @@ func (b Brokers) ListQuotas(ctx context.Context, p Printer) error {
 	if resp.ErrorCode != 0 {
 		return quotaError(resp.ErrorCode, resp.ErrorMessage)
 	}
-	var all []map[string]any // under Kafka's names
+	table := newTable(out)
+	fmt.Fprintln(table, "USER\tCLIENT ID\tPRODUCE B/S\tFETCH B/S\tREQUEST %")
 	for _, entry := range resp.Entries {
-		cells := map[string]any{}
+		cells := map[string]string{}
 		for _, part := range entry.Entity {
-			cells[part.Type] = *cmp.Or(part.Name, new(Each))
+			cells[part.Type] = Each
+			if part.Name != nil {
+				cells[part.Type] = cmp.Or(*part.Name, `""`)
+			}
 		}
 		for _, value := range entry.Values {
-			cells[value.Key] = json.Number(strconv.FormatFloat(value.Value, 'f', -1, 64))
+			cells[value.Key] = strconv.FormatFloat(value.Value, 'f', -1, 64)
 		}
-		all = append(all, cells)
+		cell := func(name string) string { return cmp.Or(cells[name], "-") }
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", cell("user"), cell("client-id"),
+			cell(quota.Produce.String()), cell(quota.Fetch.String()), cell(quota.Request.String()))
 	}
-	return p.Print(all, func(table io.Writer) {
-		fmt.Fprintln(table, "USER\tCLIENT ID\tPRODUCE B/S\tFETCH B/S\tREQUEST %")
-		for _, cells := range all {
-			of := func(name string) string { return cmp.Or(fmt.Sprint(cmp.Or(cells[name], "-")), `""`) }
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", of("user"), of("client-id"), of(quota.Produce.String()), of(quota.Fetch.String()), of(quota.Request.String()))
-		}
-	})
+	return table.Flush()
 }
 
 func quotaError(code int16, message *string) error {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 )
@@ -15,7 +13,7 @@ import (
 func (b Brokers) CreateTopic(ctx context.Context, topic string, partitions int32, settings map[string]string) error {
 	configs := make(map[string]*string)
 	for name, value := range settings {
-		configs[name] = new(inKafkaUnits(name, value))
+		configs[name] = &value
 	}
 	return b.administer(ctx, func(ctx context.Context, admin *kadm.Client) error {
 		created, err := admin.CreateTopic(ctx, partitions, -1, configs, topic)
@@ -31,90 +29,63 @@ func (b Brokers) DeleteTopic(ctx context.Context, topic string) error {
 	})
 }
 
-type topicLine struct {
-	Name       string `json:"name"`
-	Partitions int    `json:"partitions"`
-}
-
 // ListTopics prints a line for each topic.
-func (b Brokers) ListTopics(ctx context.Context, p Printer) error {
+func (b Brokers) ListTopics(ctx context.Context, out io.Writer) error {
 	return b.administer(ctx, func(ctx context.Context, admin *kadm.Client) error {
 		topics, err := admin.ListTopics(ctx)
 		if err != nil {
 			return err
 		}
-		var lines []topicLine
+		table := newTable(out)
+		fmt.Fprintln(table, "TOPIC\tPARTITIONS")
 		for _, topic := range topics.Sorted() {
-			lines = append(lines, topicLine{topic.Topic, len(topic.Partitions)})
+			fmt.Fprintf(table, "%s\t%d\n", topic.Topic, len(topic.Partitions))
 		}
-		return p.Print(lines, func(table io.Writer) {
-			fmt.Fprintln(table, "TOPIC\tPARTITIONS")
-			for _, line := range lines {
-				fmt.Fprintf(table, "%s\t%d\n", line.Name, line.Partitions)
-			}
-		})
+		return table.Flush()
 	})
 }
 
-type topicDescription struct {
-	topicLine
-	Events   int64             `json:"events"`
-	Settings map[string]string `json:"config"`
-	Offsets  []partitionLine   `json:"offsets"`
-}
-
-type partitionLine struct {
-	Partition int32 `json:"partition"`
-	Broker    int32 `json:"broker"`
-	Start     int64 `json:"start"`
-	End       int64 `json:"end"`
-}
-
 // DescribeTopic prints a topic's settings, and the offsets of its partitions.
-func (b Brokers) DescribeTopic(ctx context.Context, p Printer, topic string) error {
+func (b Brokers) DescribeTopic(ctx context.Context, out io.Writer, topic string) error {
 	return b.administer(ctx, func(ctx context.Context, admin *kadm.Client) error {
 		detail, err := lookUp(ctx, admin, topic)
 		if err != nil {
 			return err
 		}
-		spans, err := listSpans(ctx, admin, topic, false)
+		spans, err := listSpans(ctx, admin, topic)
 		if err != nil {
 			return err
 		}
-		d := topicDescription{topicLine: topicLine{topic, len(detail.Partitions)}}
-		if d.Settings, err = readSettings(ctx, admin, topic); err != nil {
-			return err
+		configs, err := admin.DescribeTopicConfigs(ctx, topic)
+		if err != nil {
+			return topicError(topic, err, "")
 		}
-		for _, partition := range detail.Partitions.Sorted() {
-			s := spans[partition.Partition]
-			d.Events += s.end - s.start
-			d.Offsets = append(d.Offsets, partitionLine{partition.Partition, partition.Leader, s.start, s.end})
+		var events int64
+		for _, s := range spans {
+			events += s.end - s.start
 		}
-		return p.Print(d, d.printTable)
-	})
-}
 
-func (d topicDescription) printTable(table io.Writer) {
-	fmt.Fprintf(table, "topic\t%s\npartitions\t%d\nevents\t%d\n", d.Name, d.Partitions, d.Events)
-	for _, name := range slices.Sorted(maps.Keys(d.Settings)) {
-		fmt.Fprintf(table, "%s\t%s\n", name, d.Settings[name])
-	}
-	fmt.Fprintln(table, "\nPARTITION\tBROKER\tFIRST OFFSET\tNEXT OFFSET")
-	for _, p := range d.Offsets {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%d\n", p.Partition, p.Broker, p.Start, p.End)
-	}
+		table := newTable(out)
+		fmt.Fprintf(table, "topic\t%s\npartitions\t%d\nevents\t%d\n", topic, len(detail.Partitions), events)
+		for _, resource := range configs {
+			for _, setting := range resource.Configs {
+				fmt.Fprintf(table, "%s\t%s\n", setting.Key, setting.MaybeValue())
+			}
+		}
+		fmt.Fprintln(table, "\nPARTITION\tBROKER\tFIRST OFFSET\tNEXT OFFSET")
+		for _, p := range detail.Partitions.Sorted() {
+			fmt.Fprintf(table, "%d\t%d\t%d\t%d\n", p.Partition, p.Leader, spans[p.Partition].start, spans[p.Partition].end)
+		}
+		return table.Flush()
+	})
 }
 
 // A span is the offsets that a partition holds: from start, and below end.
 type span struct{ start, end int64 }
 
-func listSpans(ctx context.Context, admin *kadm.Client, topic string, committed bool) (map[int32]span, error) {
-	listEnds := admin.ListEndOffsets
-	if committed {
-		listEnds = admin.ListCommittedOffsets
-	}
+func listSpans(ctx context.Context, admin *kadm.Client, topic string) (map[int32]span, error) {
 	starts, startErr := admin.ListStartOffsets(ctx, topic)
-	ends, endErr := listEnds(ctx, topic)
+	ends, endErr := admin.ListEndOffsets(ctx, topic)
 	if err := errors.Join(startErr, endErr, starts.Error(), ends.Error()); err != nil {
 		return nil, topicError(topic, err, "")
 	}

@@ -96,30 +96,22 @@ func (b Brokers) finishDeleting(ctx context.Context, user string) error {
 }
 
 // ListUsers prints each user and the mechanisms that they have.
-func (b Brokers) ListUsers(ctx context.Context, p Printer) error {
-	type userLine struct {
-		Name       string   `json:"name"`
-		Mechanisms []string `json:"mechanisms"`
-	}
+func (b Brokers) ListUsers(ctx context.Context, out io.Writer) error {
 	return b.administer(ctx, func(ctx context.Context, admin *kadm.Client) error {
 		users, err := admin.DescribeUserSCRAMs(ctx)
 		if err != nil {
 			return refused(err, "")
 		}
-		var lines []userLine
+		table := newTable(out)
+		fmt.Fprintln(table, "USER\tMECHANISMS")
 		for _, user := range users.Sorted() {
-			line := userLine{Name: user.User}
+			var mechanisms []string
 			for _, c := range user.CredInfos {
-				line.Mechanisms = append(line.Mechanisms, c.Mechanism.String())
+				mechanisms = append(mechanisms, c.Mechanism.String())
 			}
-			lines = append(lines, line)
+			fmt.Fprintf(table, "%s\t%s\n", user.User, strings.Join(mechanisms, ","))
 		}
-		return p.Print(lines, func(table io.Writer) {
-			fmt.Fprintln(table, "USER\tMECHANISMS")
-			for _, line := range lines {
-				fmt.Fprintf(table, "%s\t%s\n", line.Name, strings.Join(line.Mechanisms, ","))
-			}
-		})
+		return table.Flush()
 	})
 }
 

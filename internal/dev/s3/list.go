@@ -74,9 +74,6 @@ type listedFolder struct{ Prefix string }
 // node's keys would be a wrong answer.
 func (s *Server) list(x *exchange) error {
 	l := listing{Prefix: x.query.Get("prefix"), Delimiter: x.query.Get("delimiter")}
-	if err := checkDirectoryListing(x, l); err != nil && s.isDirectory() {
-		return err
-	}
 	encode := func(key string) string { return key }
 	if x.query.Get("encoding-type") == "url" {
 		encode = escapePath
@@ -119,9 +116,6 @@ func (s *Server) list(x *exchange) error {
 		result.IsTruncated = true
 		result.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(found[result.MaxKeys].Key))
 		found = found[:result.MaxKeys]
-	}
-	if s.isDirectory() {
-		disorder(found)
 	}
 	result.KeyCount = len(found)
 	for _, o := range found {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -110,7 +109,7 @@ func (s *Server) deleteOne(x *exchange) error {
 	if err := x.wait(0); err != nil {
 		return err
 	}
-	if err := s.remove([]string{x.key}); err != nil {
+	if err := s.disk.remove([]string{x.key}); err != nil {
 		return err
 	}
 	return x.reply(http.StatusNoContent, nil)
@@ -118,7 +117,6 @@ func (s *Server) deleteOne(x *exchange) error {
 
 func (s *Server) deleteMany(x *exchange) error {
 	type named struct{ Key string }
-	type failed struct{ Key, Code, Message string }
 	var (
 		body    bytes.Buffer
 		request struct {
@@ -128,7 +126,6 @@ func (s *Server) deleteMany(x *exchange) error {
 		result struct {
 			XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ DeleteResult"`
 			Deleted []named
-			Error   []failed
 		}
 	)
 	if _, _, err := x.copyBody(&body, maxDeleteBodyBytes); err != nil {
@@ -148,17 +145,11 @@ func (s *Server) deleteMany(x *exchange) error {
 	if err := x.wait(0); err != nil {
 		return err
 	}
-	refused, err := s.askAll(x.r.Context(), func(node int) task { return task{Remove: byOwner[node]} })
-	if err != nil {
+	if _, err := s.askAll(x.r.Context(), func(node int) task { return task{Remove: byOwner[node]} }); err != nil {
 		return err
 	}
-	isRefused := map[string]bool{}
-	for _, o := range refused {
-		isRefused[o.Key] = true
-		result.Error = append(result.Error, failed{o.Key, errSlowDown.Code, errSlowDown.Message})
-	}
 	if !request.Quiet {
-		result.Deleted = slices.DeleteFunc(request.Object, func(o named) bool { return isRefused[o.Key] })
+		result.Deleted = request.Object
 	}
 	return x.reply(http.StatusOK, encodeXML(result))
 }

@@ -105,7 +105,7 @@ func (s *Server) connectPeers() error {
 	return nil
 }
 
-// askAll has every node do its task, and returns all that they listed, or refused to remove.
+// askAll has every node do its task, and returns all that they listed.
 func (s *Server) askAll(ctx context.Context, taskOf func(node int) task) ([]object, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), taskTimeout)
 	defer cancel()
@@ -127,9 +127,9 @@ func (s *Server) askAll(ctx context.Context, taskOf func(node int) task) ([]obje
 
 func (s *Server) perform(t task) ([]object, error) {
 	if t.List != nil {
-		return s.listPastMarkers(*t.List), nil
+		return s.disk.list(*t.List), nil
 	}
-	return s.removeWithinBudget(t.Remove)
+	return nil, s.disk.remove(t.Remove)
 }
 
 func (p *peer) ask(ctx context.Context, t task) (found []object, err error) {

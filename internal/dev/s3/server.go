@@ -62,8 +62,6 @@ type Server struct {
 	disk       *disk
 	peers      []*peer // nil at this node's own place
 	conditions conditions
-	ranges     *rangeBudgets
-	markers    markers
 	metrics    *metrics
 }
 
@@ -83,7 +81,6 @@ func New(cfg Config) (*Server, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{
 		cfg:      cfg,
-		ranges:   newRangeBudgets(id.Nodes),
 		complain: rate.Sometimes{Interval: time.Second},
 		conditions: conditions{
 			seed:    cfg.Seed,
@@ -171,9 +168,6 @@ func (s *Server) begin(x *exchange, op string) {
 	if x.fate.Fault != NoFault {
 		s.metrics.faults.WithLabelValues(string(x.fate.Fault)).Inc()
 	}
-	if key := cmp.Or(x.key, x.query.Get("prefix")); key != "" && !s.withinBudget(key, op) {
-		x.fate.Fault = SlowDown
-	}
 }
 
 // route names the kind of a request, and its handler. A request for any feature
@@ -182,8 +176,6 @@ func (s *Server) route(x *exchange) (op string, handle func(*exchange) error) {
 	method, header := x.r.Method, x.r.Header
 	if x.key == "" {
 		switch {
-		case s.isDirectory() && isCreateSession(x):
-			return "create-session", s.createSession
 		case method == http.MethodGet && x.query.Get("list-type") == "2":
 			return "list", s.list
 		case method == http.MethodPost && x.query.Has("delete"):

@@ -28,7 +28,7 @@ const (
 
 // tiers are started in this order and stopped in the reverse, so that a broker
 // still has a store and a catalog while it drains.
-var tiers = [][]Role{{Store, LogStore, Catalog}, {Broker, Compactor, SQL}}
+var tiers = [][]Role{{Store, Catalog}, {Broker, Compactor, SQL}}
 
 // A Cluster is running until Stop or Kill. It restarts any node that exits,
 // unless that node is held.
@@ -96,11 +96,6 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	if cfg.Secure || settings.Secrets != nil {
 		settings.secure()
 	}
-	if cfg.LogStoreProfile != "" {
-		if err := settings.addLogStores(cfg.Dir); err != nil {
-			return err
-		}
-	}
 	plan := newPlan(cfg, settings)
 	if err := plan.ports.awaitFree(ctx); err != nil {
 		return err
@@ -162,9 +157,6 @@ func (c *Cluster) start(ctx, lifetime context.Context) error {
 	}
 	if err := c.migrate(ctx); err != nil {
 		return fmt.Errorf("upgrading the cluster in %s: %w", c.cfg.Dir, err)
-	}
-	if err := c.moveToLogStores(ctx); err != nil {
-		return fmt.Errorf("giving the cluster in %s its log buckets: %w", c.cfg.Dir, err)
 	}
 	if err := c.startTier(ctx, lifetime, workers); err != nil {
 		return err

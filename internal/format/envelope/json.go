@@ -1,7 +1,6 @@
 package envelope
 
 import (
-	"encoding"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -48,7 +47,7 @@ var tagged sync.Map
 
 // untagged returns the fields within t that would be stored under their Go names.
 func untagged(t reflect.Type, seen map[reflect.Type]bool) (fields []string) {
-	if t == nil || seen[t] || t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]()) {
+	if t == nil || seen[t] || t.Implements(reflect.TypeFor[json.Marshaler]()) {
 		return nil
 	}
 	seen[t] = true

@@ -27,36 +27,11 @@ const (
 	hourMs = int64(time.Hour / time.Millisecond)
 )
 
-// A Bucket is the name of the S3 bucket that holds a table, or the URL of another maker's, such as gs://NAME.
+// A Bucket is the name of the bucket that holds a table.
 type Bucket string
 
 // URL returns the address under which engines know an object.
-func (b Bucket) URL(object string) string {
-	if strings.Contains(string(b), "://") {
-		return string(b) + "/" + object
-	}
-	return "s3://" + string(b) + "/" + object
-}
-
-// BucketOf returns the Bucket of an address that URL has made.
-func BucketOf(url string) Bucket {
-	scheme, rest, _ := strings.Cut(url, "://")
-	name, _, _ := strings.Cut(rest, "/")
-	if scheme == "s3" {
-		return Bucket(name)
-	}
-	return Bucket(scheme + "://" + name)
-}
-
-// Links give some objects other addresses than their bucket's. Nothing that is stored has any.
-type Links map[string]string
-
-func (b Bucket) address(object string, links Links) string {
-	if link, ok := links[object]; ok {
-		return link
-	}
-	return b.URL(object)
-}
+func (b Bucket) URL(object string) string { return "s3://" + string(b) + "/" + object }
 
 // Object reverses URL.
 func (b Bucket) Object(url string) (string, error) {

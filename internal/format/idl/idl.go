@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -60,9 +58,6 @@ func Parse(t shred.Type, text string, references []shred.Reference) (*Schema, er
 	}
 	return s, nil
 }
-
-// File returns a Protobuf schema's descriptor.
-func (s *Schema) File() protoreflect.FileDescriptor { return s.parsed.(protoreflect.FileDescriptor) }
 
 // CheckCost applies only those checks of Parse that bound the libraries' work. It is
 // for a stored schema, which a release that lacked them may have accepted.

@@ -55,6 +55,6 @@ func (b Built) Compress(codec Codec) Built {
 		return b
 	}
 	out[atAttributes+1] |= byte(codec)
-	seal(out, b.Count(), b.End()-b.First()-1, int64(be.Uint64(b[atBaseTimestamp:])), b.MaxTimestamp())
+	seal(out, b.count(), b.End()-b.First()-1, int64(be.Uint64(b[atBaseTimestamp:])), b.MaxTimestamp())
 	return out
 }

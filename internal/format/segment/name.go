@@ -1,40 +1,11 @@
 package segment
 
-import (
-	"fmt"
-	"hash/crc32"
-	"strings"
-)
-
-// Spread is the number of folders that segments are spread over. S3 allows a key range 3,500 writes and
-// 5,500 reads a second. It can split a range between folders, but not at the moving end of one.
-const Spread = 64
-
 // Copies is how many names one segment may be stored under. They differ in their last
 // character, so they fall on different parts of the store.
 const Copies = 8
 
 // Name returns the name of copy 0 of a new segment, given one from cluster.Cluster.NewName.
-func Name(unique string) string {
-	return folder(crc32.ChecksumIEEE([]byte(unique))%Spread) + unique + ".0"
-}
-
-func folder(number uint32) string { return fmt.Sprintf("%s%02x/", Folder, number) }
-
-// Folders returns those that Name uses. Salvaged segments, and those from before level 4, lie in Folder itself.
-func Folders() []string {
-	folders := make([]string, Spread)
-	for number := range folders {
-		folders[number] = folder(uint32(number))
-	}
-	return folders
-}
-
-// IsSpread reports whether a name, or a prefix, lies in a folder below Folder.
-func IsSpread(name string) bool {
-	rest, isInFolder := strings.CutPrefix(name, Folder)
-	return isInFolder && strings.Contains(rest, "/")
-}
+func Name(unique string) string { return Folder + unique + ".0" }
 
 // ParseName returns the name of copy 0 of a segment, and which copy object is. Segments from
 // before level 4 have no trailer and only one name, which is returned as it is.

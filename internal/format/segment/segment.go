@@ -15,7 +15,6 @@ import (
 
 	"github.com/minio/minlz"
 
-	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 )
 
@@ -41,9 +40,6 @@ const (
 )
 
 const pieceBytes = minlz.MaxBlockSize
-
-// packCost is how many times its size a block may take while it is packed or unpacked.
-const packCost = 2
 
 // A Ref locates one block.
 type Ref struct {
@@ -81,7 +77,6 @@ func Append(segment []byte, b *Block, codec Codec) []byte {
 	case codec == MinLZPieces && !large:
 		codec = MinLZ
 	}
-	defer headroom.Expect(packCost * int64(len(b.Data))).Done()
 	start := len(segment)
 	segment = format.Begin(segment)
 	atLength := len(segment)
@@ -193,7 +188,6 @@ func decode(stored, scratch []byte, own bool) (*Block, error) {
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
-	defer headroom.Expect(packCost * int64(size)).Done()
 	if b.Data, err = unpack(packed, size, codec, scratch); err != nil {
 		return nil, err
 	}

@@ -136,9 +136,7 @@ func (f *file) endBytes() int {
 
 // appendChunk appends one column of the open row group, and describes it in meta.
 func (f *file) appendChunk(leaf int, meta *format.ColumnMetaData) {
-	const headerRoom = 64 // for that of a dictionary page
 	c, start := &f.open.chunks[leaf], f.end()
-	f.out = slices.Grow(f.out, int(c.length())+headerRoom)
 	*meta = format.ColumnMetaData{
 		Type: physicalType(f.tree.Leaves[leaf]), PathInSchema: f.paths[leaf], Codec: format.Zstd,
 		Encoding: []format.Encoding{format.RLE}, NumValues: c.entries, Statistics: c.parquet(f.tree.Leaves[leaf]),

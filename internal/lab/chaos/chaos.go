@@ -123,13 +123,6 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if compacted != nil {
 		defer compacted.Close()
 	}
-	transfers, err := stand.startTransfers(ctx, config, traffic.Iceberg)
-	if err != nil {
-		return nil, err
-	}
-	if transfers != nil {
-		defer transfers.Close()
-	}
 	cat, err := info.DialCatalog()
 	if err != nil {
 		return nil, err
@@ -149,9 +142,6 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		watching.Go(func() { stand.watch(during, witnesses) })
 		if compacted != nil {
 			watching.Go(func() { compacted.Drive(during) })
-		}
-		if transfers != nil {
-			watching.Go(func() { transfers.Drive(during) })
 		}
 		if upgrade != nil {
 			watching.Go(func() { upgrade.run(ctx, n) })
@@ -176,9 +166,6 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	var concluding sync.WaitGroup
 	if compacted != nil {
 		concluding.Go(func() { report.Compacted = new(compacted.Conclude(ctx)) })
-	}
-	if transfers != nil {
-		concluding.Go(func() { report.Transfers = new(transfers.Conclude(ctx)) })
 	}
 	stand.conclude(ctx, witnesses)
 	concluding.Wait()

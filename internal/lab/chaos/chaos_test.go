@@ -22,13 +22,13 @@ func must[T any](value T, err error) T {
 
 func TestASeedGivesOneScheduleWithEveryKindAndNoTwoFaultsOnANode(t *testing.T) {
 	var info up.Info
-	for _, role := range []up.Role{up.Broker, up.Compactor, up.Catalog, up.Store, up.LogStore} {
+	for _, role := range []up.Role{up.Broker, up.Compactor, up.Catalog, up.Store} {
 		for i := range 3 {
 			info.Nodes = append(info.Nodes, up.Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role})
 		}
 	}
 	schedule := func(seed uint64) []fault {
-		return must(plan(Config{WrongClocks: true, Damage: &Damage{}, Cluster: up.Config{Secure: true, LogStoreProfile: "fast"}, Load: load.Config{Seed: seed, Duration: time.Hour}, MeanGap: 3 * time.Second}, info))
+		return must(plan(Config{WrongClocks: true, Damage: &Damage{}, Cluster: up.Config{Secure: true}, Load: load.Config{Seed: seed, Duration: time.Hour}, MeanGap: 3 * time.Second}, info))
 	}
 	if first := fmt.Sprint(schedule(1)); first != fmt.Sprint(schedule(1)) || first == fmt.Sprint(schedule(2)) {
 		t.Error("the schedule does not follow from the seed")

@@ -37,11 +37,6 @@ var (
 	stores   = []up.Role{up.Store}
 )
 
-const (
-	logBucketHang Kind = "log-bucket-hang"
-	logBucketFail Kind = "log-bucket-fail"
-)
-
 // A long pause outlasts every lease, the clients' timeout, and the default grace period with its sweep.
 var kinds = append([]kind{
 	{"kill", 6, anyRole, false, 8 * time.Second, (*nemesis).kill},
@@ -71,8 +66,6 @@ var kinds = append([]kind{
 	{slowDisk, 2, catalogs, false, 30 * time.Second, (*nemesis).slowDisk},
 	{rotDisk, 6, catalogs, false, 10 * time.Second, (*nemesis).rotDisk},
 	{damagedDisk, 4, catalogs, false, 2 * time.Second, (*nemesis).damagedDisk},
-	{logBucketHang, 6, []up.Role{up.LogStore}, false, 40 * time.Second, (*nemesis).hangStore},
-	{logBucketFail, 6, []up.Role{up.LogStore}, false, 40 * time.Second, (*nemesis).failStore},
 }, slowKinds...)
 
 // allWays are the parts that a node talks to. The last two call on members of the catalog.
@@ -193,8 +186,6 @@ func flagLacking(config Config, name Kind) string {
 		return "--secure"
 	case (name == rotDisk || name == damagedDisk) && config.Damage == nil:
 		return "--damage"
-	case (name == logBucketHang || name == logBucketFail) && config.Cluster.LogStoreProfile == "":
-		return "--log-store-profile"
 	}
 	return ""
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/damage"
 	"github.com/tarnhq/tarn/internal/lab/keyed"
 	"github.com/tarnhq/tarn/internal/lab/load"
-	"github.com/tarnhq/tarn/internal/lab/transfers"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 )
 
@@ -29,8 +28,6 @@ type Report struct {
 	Witnessed map[verify.Promise]int `json:"witnessed,omitempty"`
 	// Compacted is of the witnesses' compacted topic.
 	Compacted *keyed.Report `json:"compacted,omitempty"`
-	// Transfers is of their transactions.
-	Transfers *transfers.Report `json:"transfers,omitempty"`
 	// RecoveryS is the time from a drill's end to normal service.
 	RecoveryS *float64 `json:"recovery_s,omitempty"`
 	// AvoidedS is the time from the start of a slow drill until new events were on time again.
@@ -74,9 +71,6 @@ func (r *Report) Summary() string {
 	summary := fmt.Sprintf("%d faults: %s\n%d events were acknowledged before the healing\n", r.Faults, listCounts(r.FaultsByKind), r.AckedUnderFaults)
 	if len(r.Witnessed) > 0 {
 		summary += fmt.Sprintf("witnesses' rounds: %s\n", listCounts(r.Witnessed))
-	}
-	if r.Transfers != nil {
-		summary += r.Transfers.Summary()
 	}
 	if r.Compacted != nil {
 		summary += r.Compacted.Summary()

@@ -31,7 +31,7 @@ import (
 
 // The promises of compaction.
 const (
-	LastValue                    = verify.LastValue
+	LastValue     verify.Promise = "last-value"     // an event goes only for a later one of its key
 	Tombstone     verify.Promise = "tombstone"      // a tombstone outlasts what it deletes by delete.retention.ms
 	CompactionLag verify.Promise = "compaction-lag" // no event goes before min.compaction.lag.ms
 	Compacted     verify.Promise = "compacted"      // superseded events and old tombstones do go, from stream and table

@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/cli/wire"
-	"github.com/tarnhq/tarn/internal/lab/verify"
 )
 
 // The Java consumer's defaults, but for a shorter rebalance timeout.
@@ -76,9 +74,6 @@ func (m *member) session(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if err := m.passExpired(ctx, places, committed); err != nil {
-		return err
-	}
 	positions := make([]*position, len(places))
 	for i, p := range places {
 		committed[p] = max(committed[p], 0)
@@ -86,7 +81,7 @@ func (m *member) session(ctx context.Context) error {
 		positions[i].place = p
 	}
 
-	if members, _ := binary.Uvarint(assignment.UserData); int(members) >= m.group.members {
+	if len(assignment.UserData) == 1 && int(assignment.UserData[0]) >= m.group.members {
 		m.group.settled.Add(1)
 		defer m.group.settled.Add(-1)
 	}
@@ -199,25 +194,6 @@ func (m *member) heartbeat(ctx context.Context) error {
 }
 
 // commit sends the positions that have moved since they were last confirmed.
-// passExpired is for a group that a restore has put at a log start, beyond what it had read. No fetch then
-// says "out of range". The events in between count as passed only if retention has taken them all.
-func (m *member) passExpired(ctx context.Context, places []*place, committed map[*place]int64) error {
-	for _, p := range places {
-		if !m.run.config.Leaderless || committed[p] <= p.reached.Load() {
-			continue
-		}
-		starts, err := listOffsets(ctx, m.client, m.coordinator, []*verify.Partition{p.partition}, earliest)
-		if err != nil {
-			return err
-		}
-		if starts[0] >= committed[p] {
-			p.partition.Skipped(starts[0])
-			p.reached.Store(committed[p])
-		}
-	}
-	return nil
-}
-
 func (m *member) commit(ctx context.Context, positions []*position, committed map[*place]int64) error {
 	request, sent := kmsg.NewPtrOffsetCommitRequest(), map[*place]int64{}
 	request.Group, request.MemberID, request.Generation = m.group.name, m.id, m.generation

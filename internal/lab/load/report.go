@@ -20,12 +20,8 @@ type Report struct {
 	Topics      int      `json:"topics"`
 	Partitions  int      `json:"partitions"`
 	Producers   int      `json:"producers"`
-	// Groups and Consumers are the lean ones that read from the start: each event ReadsPerEvent times.
-	Groups        int   `json:"groups"`
-	Consumers     int   `json:"consumers"`
-	ReadsPerEvent int   `json:"reads_per_event"`
-	Processes     int   `json:"generator_processes"`
-	Restarts      int64 `json:"producer_restarts"`
+	Processes   int      `json:"generator_processes"`
+	Restarts    int64    `json:"producer_restarts"`
 	// Timed says whether lateness counted as a violation, and Typed whether schemas were registered.
 	Timed bool `json:"timed"`
 	Typed bool `json:"typed"`
@@ -113,7 +109,7 @@ type Costs struct {
 func (r *run) report(t tally, producers int) *Report {
 	c := r.config
 	var refused latencies
-	refused.shard().add(never, int64(len(r.passes))*t.Lost)
+	refused.shard().add(never, 2*t.Lost) // once for each group
 	all := refused.counts().plus(t.Consumed)
 	report := &Report{
 		Verdict: t.Verdict, Troubles: t.Troubles, Timeline: t.Timeline, Costs: costsOf(t),
@@ -135,11 +131,6 @@ func (r *run) report(t tally, producers int) *Report {
 	report.ReplayS = ratio((t.ReplayedUntil - t.ReplayedFrom).Seconds(), 1)
 	for _, topic := range r.topics {
 		report.Partitions += len(topic.Partitions)
-	}
-	report.ReadsPerEvent = len(r.passes)
-	for _, g := range slices.Concat(r.passes...) {
-		report.Groups++
-		report.Consumers += g.members
 	}
 	if r.timed() && report.P99Ms > maxLatencyP99.Milliseconds() {
 		report.Add(verify.StreamInTime, fmt.Sprintf("send to consume took %d ms at p99", report.P99Ms))

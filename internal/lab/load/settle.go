@@ -25,7 +25,6 @@ func (p *producer) answered(ctx context.Context, r *request) {
 		to := r.link.broker
 		p.settle(r, at.acks)
 		p.send(ctx, to, at)
-		p.rouse()
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 )
 
@@ -53,14 +52,9 @@ func newTableWatch(r *run) *tableWatch {
 		HTTP: r.config.HTTP, Get: r.config.GetObject,
 		Grace: r.config.Grace, RowShare: comparedRowsPerS / r.config.Rate,
 	})
-	most := maxWatched
-	if r.config.Workload == Tenfold {
-		// Every process has many tables, and the polls of all would be thousands of loads a second.
-		most = min(maxWatched, 2*maxWatched/r.config.processes())
-	}
-	if len(w.watched) > most {
+	if len(w.watched) > maxWatched {
 		rand.New(rand.NewPCG(r.config.Seed, 0)).Shuffle(len(w.watched), func(i, j int) { w.watched[i], w.watched[j] = w.watched[j], w.watched[i] })
-		w.watched = w.watched[:most]
+		w.watched = w.watched[:maxWatched]
 	}
 	return w
 }
@@ -180,9 +174,6 @@ func (w *tableWatch) analyst(ctx context.Context) {
 	var loads sync.WaitGroup
 	defer loads.Wait()
 	orders := w.run.family(analystsTopic)
-	if w.run.config.Workload == Tenfold {
-		orders = slices.DeleteFunc(slices.Clone(w.run.topics), func(t *verify.Topic) bool { return t.Feed.Topic.Format != larkfield.Avro })
-	}
 	if len(orders) == 0 {
 		return
 	}
@@ -257,7 +248,7 @@ func (w *tableWatch) readUnions(ctx context.Context) {
 func (w *tableWatch) catchUp(ctx context.Context, namespace string, topics []*verify.Topic) verify.Coverage {
 	final := make([]verify.Coverage, len(topics))
 	var group errgroup.Group
-	group.SetLimit(max(tablesAtOnce, len(topics)/tablesAtOnce))
+	group.SetLimit(tablesAtOnce)
 	// Once one table has used up the patience, the rest get a single look.
 	var stuck atomic.Bool
 	for i, topic := range judged(topics) {

@@ -9,15 +9,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 const (
@@ -29,10 +26,6 @@ const (
 type bucket struct {
 	client *s3.Client
 	key    string
-
-	// A store that is not S3 is opened at the first read, with this process's own credentials.
-	otherEndpoints []string
-	other          atomic.Pointer[objstore.S3]
 }
 
 // buckets holds each table's newest settings, since a secured cluster lends
@@ -85,16 +78,13 @@ func newBucket(settings map[string]string, client *http.Client) *bucket {
 	if endpoint := settings["s3.endpoint"]; endpoint != "" {
 		options.BaseEndpoint = &endpoint
 	}
-	return &bucket{client: s3.New(options), key: settings["s3.access-key-id"], otherEndpoints: strings.Fields(settings[objstore.EndpointSetting])}
+	return &bucket{client: s3.New(options), key: settings["s3.access-key-id"]}
 }
 
 func (b *bucket) get(ctx context.Context, location string, buffer []byte) (data []byte, err error) {
 	parsed, err := url.Parse(location)
 	if err != nil {
 		return nil, err
-	}
-	if parsed.Scheme != "s3" {
-		return b.getOther(ctx, location)
 	}
 	input := &s3.GetObjectInput{Bucket: &parsed.Host, Key: aws.String(strings.TrimPrefix(parsed.Path, "/"))}
 	for range getAttempts {
@@ -105,23 +95,6 @@ func (b *bucket) get(ctx context.Context, location string, buffer []byte) (data 
 		if err == nil || ctx.Err() != nil {
 			break
 		}
-	}
-	return data, err
-}
-
-func (b *bucket) getOther(ctx context.Context, location string) ([]byte, error) {
-	scheme, rest, _ := strings.Cut(location, "://")
-	bucketName, name, _ := strings.Cut(rest, "/")
-	if b.other.Load() == nil {
-		store, err := objstore.NewS3(ctx, objstore.S3Config{Bucket: scheme + "://" + bucketName, Endpoints: b.otherEndpoints})
-		if err != nil {
-			return nil, err
-		}
-		b.other.CompareAndSwap(nil, store)
-	}
-	data, err := b.other.Load().Get(ctx, name, objstore.Whole)
-	if errors.Is(err, objstore.ErrNotFound) {
-		return nil, ErrMissing
 	}
 	return data, err
 }

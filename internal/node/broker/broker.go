@@ -59,14 +59,8 @@ func (b *Broker) Run(ctx context.Context) error {
 		return err
 	}
 	defer p.helperCalls.Close()
-	defer p.blockCalls.Close()
-	for _, calls := range p.otherCalls {
-		defer calls.Close()
-	}
 	cfg := &p.cfg
-	reporter := nodestats.Reporter{
-		Identity: cfg.identity(), Catalog: p.catalog, Cluster: p.member, Metrics: cfg.Gatherer, Ready: b.Ready, Limited: p.kafka.LimitedProducers,
-	}
+	reporter := nodestats.Reporter{Identity: cfg.identity(), Catalog: p.catalog, Cluster: p.member, Metrics: cfg.Gatherer, Ready: b.Ready}
 
 	// The parts outlive ctx, because the drain needs them.
 	var workers sync.WaitGroup
@@ -75,8 +69,7 @@ func (b *Broker) Run(ctx context.Context) error {
 	defer stop(nil)
 	for _, run := range []func(context.Context){
 		p.topics.Run, p.users.Run, p.quotas.Run, p.fanout.Run, p.router.Run, p.reader.Run, p.sequencer.Run, p.peers.Run, p.writer.Run, p.groups.Run,
-		p.runLedger, p.runTransactions, p.audit.Run,
-		reporter.Run, p.monitor, p.lag.Run, p.traffic.Run, p.health.Run, p.dismissClients, p.warnOfSilence, p.mendLanes,
+		reporter.Run, p.monitor, p.health.Run, p.dismissClients, p.warnOfSilence, p.mendLanes,
 	} {
 		workers.Go(func() { run(running) })
 	}
@@ -101,7 +94,6 @@ func (b *Broker) Run(ctx context.Context) error {
 	}
 	drain()
 	servers.Wait()
-	p.audit.Drain(running)
 	return context.Cause(running)
 }
 

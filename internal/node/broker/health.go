@@ -10,7 +10,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/kafka"
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/base/processors"
 	"github.com/tarnhq/tarn/internal/node/compactor"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
@@ -34,7 +33,7 @@ func (p *parts) addHealth(ctx context.Context) error {
 	}
 	p.health = health.New(health.Config{
 		Role: string(nodestats.Broker), Self: self, Catalog: p.catalog, Cluster: p.member, Nodes: p.runningBrokers, Busy: p.writers,
-		Full: p.unlessCrowdedOut(p.intake.Strained), Short: processors.Short, Activity: p.activity, Gauges: gauges, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Full: p.intake.Strained, Activity: p.activity, Gauges: gauges, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		OnChange: func(standings *health.Standings) {
 			p.router.SetShares(
 				func(id int32) int { return standings.Share(nameOf(id)) },
@@ -137,16 +136,5 @@ func whenAvoided(ctx context.Context, router routing, dismiss func()) {
 		case <-changed:
 		case <-ctx.Done():
 		}
-	}
-}
-
-// manyBrokers is enough for the health checks to tell one crowded machine from a crowded cluster.
-const manyBrokers = 8
-
-// unlessCrowdedOut keeps a broker from passing for full while other programs take its processors. Its traffic
-// then says nothing of a writer's capacity. If the others have room it is avoided, and if not, more writers only cost more.
-func (p *parts) unlessCrowdedOut(full func() bool) func() bool {
-	return func() bool {
-		return full() && (!processors.Crowded() || len(p.router.Current().Brokers) < manyBrokers)
 	}
 }

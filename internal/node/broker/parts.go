@@ -13,20 +13,15 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/bounded"
 	"github.com/tarnhq/tarn/internal/api/console"
-	"github.com/tarnhq/tarn/internal/api/erasures"
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/api/iceberg"
 	"github.com/tarnhq/tarn/internal/api/kafka"
-	"github.com/tarnhq/tarn/internal/api/nodecall"
 	"github.com/tarnhq/tarn/internal/api/nodes"
 	"github.com/tarnhq/tarn/internal/api/registry"
-	"github.com/tarnhq/tarn/internal/api/undelete"
-	"github.com/tarnhq/tarn/internal/base/processors"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/audit"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/fanout"
 	"github.com/tarnhq/tarn/internal/state/health"
@@ -36,20 +31,15 @@ import (
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/stream/detour"
 	"github.com/tarnhq/tarn/internal/stream/group"
-	"github.com/tarnhq/tarn/internal/stream/grouplag"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/intake"
 	"github.com/tarnhq/tarn/internal/stream/peer"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
-	"github.com/tarnhq/tarn/internal/stream/traffic"
-	"github.com/tarnhq/tarn/internal/stream/transaction"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/internal/table/live"
@@ -69,10 +59,7 @@ type parts struct {
 	member   *cluster.Cluster
 	catalog  catalog.Reader
 	store    *objstore.Watched
-	events   objstore.Store // store, for those who read segments and checkpoints
-	kept     *detour.Kept
 	recorder *backup.Recorder
-	audit    *audit.Log
 	topics   *topic.Registry
 	quotas   *quota.Registry
 	fanout   *fanout.Registry
@@ -86,8 +73,6 @@ type parts struct {
 	damaged   *repair.Suspects[lane.ID]
 	router    *route.Router
 	groups    *group.Coordinator
-	lag       *grouplag.Service
-	traffic   *traffic.Meter
 
 	activity *health.Activity
 	gauges   []health.Gauge
@@ -97,12 +82,7 @@ type parts struct {
 	routes  *gate.Router
 	console *console.Console
 
-	helperCalls, blockCalls *nodecall.Client
-	otherCalls              []*nodecall.Client
-
-	ledger       *txn.Ledger
-	transactions *transaction.Coordinator
-	enlistCalls  *nodecall.Client
+	helperCalls *iceberg.PartsClient
 }
 
 // assemble waits for the catalog and the store. Nothing runs yet when it returns.
@@ -111,11 +91,9 @@ func assemble(ctx context.Context, cfg Config, awaitingUpgrade func(error)) (*pa
 	if err := p.openState(ctx, awaitingUpgrade); err != nil {
 		return nil, err
 	}
-	p.addLedger()
 	if err := p.openStream(ctx); err != nil {
 		return nil, err
 	}
-	p.addTransactions()
 	p.addKafka()
 	if err := p.addHealth(ctx); err != nil {
 		return nil, err
@@ -127,7 +105,6 @@ func assemble(ctx context.Context, cfg Config, awaitingUpgrade func(error)) (*pa
 func (p *parts) openState(ctx context.Context, awaitingUpgrade func(error)) (err error) {
 	cfg := &p.cfg
 	p.activity = health.NewActivity()
-	p.activity.JudgeBy(cfg.Store.Log())
 	p.member, err = cluster.Await(ctx, cluster.StartConfig{
 		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace, IsDeclared: backup.IsDeclared, AwaitingUpgrade: awaitingUpgrade,
 		TimeCall: p.activity.TimeCatalog, Logger: cfg.Logger,
@@ -140,9 +117,6 @@ func (p *parts) openState(ctx context.Context, awaitingUpgrade func(error)) (err
 	p.store.WatchFolder(segment.Folder, ingest.Bucket{Cluster: p.member}.EmptySegment)
 	p.catalog = p.member.Catalog()
 	cfg.Store = p.store
-	p.blockCalls = nodecall.NewClient(detour.Path, cfg.DialHelper)
-	p.kept = detour.NewKept(cfg.share(1) / 4)
-	p.events = detour.Around(p.store, detour.Writers(p.catalog, p.blockCalls.Call), p.kept, cfg.Registerer)
 	if p.member.ReadOnly() {
 		cfg.Logger.Warn(cluster.ErrReadOnly.Error())
 	}
@@ -152,7 +126,6 @@ func (p *parts) openState(ctx context.Context, awaitingUpgrade func(error)) (err
 	if err != nil {
 		return err
 	}
-	p.audit = audit.New(audit.Config{Broker: cfg.identity().Name, Cluster: p.member, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer})
 	if p.quotas, err = quota.Open(ctx, p.member, cfg.Logger); err != nil {
 		return err
 	}
@@ -174,15 +147,14 @@ func (p *parts) openState(ctx context.Context, awaitingUpgrade func(error)) (err
 func (p *parts) openStream(ctx context.Context) error {
 	cfg := &p.cfg
 	p.reader = read.New(read.Config{
-		Catalog: p.member.Catalog(), Store: p.events, Topics: p.topics, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Catalog: p.member.Catalog(), Store: cfg.Store, Topics: p.topics, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2), ReplayBytesPerSecond: cfg.ReplayBytesPerSecond,
-		Ledger:        p.ledger,
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
 	p.addWritePath()
 	p.router = route.New(route.Config{
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,
-		Traffic: p.writer.Traffic, WriterEvents: cfg.WriterEvents, Busy: cfg.Busy, Full: p.unlessCrowdedOut(p.intake.Full), Store: p.store, Dial: cfg.DialLookout,
+		Traffic: p.writer.Traffic, WriterEvents: cfg.WriterEvents, Busy: cfg.Busy, Full: p.intake.Full, Store: p.store, Dial: cfg.DialLookout,
 		Logger: cfg.Logger, Registerer: cfg.Registerer,
 		SyncShares: func(ctx context.Context) error { return p.health.Sync(ctx) },
 	})
@@ -190,7 +162,7 @@ func (p *parts) openStream(ctx context.Context) error {
 		return err
 	}
 	p.groups = group.New(group.Config{
-		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Router: p.router, Writer: p.writer, Ledger: p.ledger,
+		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Router: p.router, Writer: p.writer,
 		Transcript: p.recorder, Limits: cfg.Limits, Retention: cfg.GroupRetention, Now: p.member.Clock, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	return nil
@@ -202,11 +174,9 @@ func (p *parts) addWritePath() {
 	hint := func(band lane.Band) int32 { return p.router.Current().Sequencer(band).ID }
 	p.damaged = repair.NewSuspects[lane.ID]()
 	p.sequencer = sequence.New(sequence.Config{
-		Broker: cfg.Self.ID, Catalog: p.catalog, Store: p.events, Cluster: p.member, Topics: p.topics, Transcript: p.recorder,
+		Broker: cfg.Self.ID, Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Transcript: p.recorder,
 		Hint: hint, Committed: p.reader.Committed, Damaged: p.damaged.Add,
-		IsSilent:          func(broker int32) bool { return p.peers.IsSilent(broker) },
 		PutClaims:         ingest.Bucket{Cluster: p.member, Store: cfg.Store}.PutClaims,
-		IsTransactional:   p.isTransactional,
 		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog, ProducerBytes: cfg.share(2),
 		Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
@@ -223,19 +193,15 @@ func (p *parts) addWritePath() {
 
 func (p *parts) addKafka() {
 	cfg := &p.cfg
-	p.traffic = traffic.NewMeter()
 	server := kafka.Config{
 		ClusterID: p.member.KafkaID(), Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
 		Router: p.router, WritePath: p.writer, Turns: p.writer, Intake: p.intake, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
-		Audit:                p.audit,
-		Traffic:              p.traffic,
 		ServePeer:            p.peers.Serve,
 		AwaitTranscript:      p.recorder.AwaitSeen,
-		Transactions:         p.transactions,
 		TranscriptOwes:       p.recorder.Owes,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,
 		Deleter: expire.NewQueue(expire.Deleter{Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Index: index.NewReader(cfg.Store, deleterCacheBytes)}),
-		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1), ConnectionBytes: cfg.share(3), Connections: maxConnections()},
+		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1), ConnectionBytes: cfg.share(2)},
 		Logger:  cfg.Logger, Registerer: cfg.Registerer,
 	}
 	if cfg.Security != nil {
@@ -285,33 +251,24 @@ func (p *parts) addHTTP() {
 	}, func() float64 {
 		return float64(p.topics.Current().UnreadableKeys() + schemas.Current().UnreadableKeys())
 	})
-	p.helperCalls = nodecall.NewClient(live.HelpPath, cfg.DialHelper)
+	p.helperCalls = iceberg.NewPartsClient(cfg.DialHelper)
 	tables := live.New(live.Config{
-		Catalog: p.catalog, Store: p.events, Bucket: cfg.Engines.Bucket, Cluster: p.member, Topics: p.topics, Schemas: schemas, Now: cfg.Now,
-		Ledger:      p.ledger,
+		Catalog: p.catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: p.member, Topics: p.topics, Schemas: schemas, Now: cfg.Now,
 		LayoutRoom:  &fold.LayoutRoom{Catalog: p.catalog, Limits: cfg.Limits},
 		MemoryBytes: int64(cfg.share(3)), DelegateBytes: cfg.DelegateBytes, Helpers: p.helpers, Call: p.helperCalls.Call,
-		Overloaded:  func() bool { return processors.Short() && p.intake.Limited() },
-		CachedBlock: p.reader.Held, AwaitShowable: p.recorder.AwaitShowable, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
-	p.routes = gate.New(gate.Config{Access: p.users, Audit: p.audit, Now: cfg.Now, Registerer: cfg.Registerer})
+	p.routes = gate.New(gate.Config{Access: p.users, Now: cfg.Now, Registerer: cfg.Registerer})
 	planner := scanplan.New(snapshot.NewReader(cfg.Store, cfg.Engines.Bucket))
-	iceberg.Mount(p.routes, iceberg.Config{Topics: p.topics, Tables: tables, Tails: tables, Planner: planner, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
-	nodecall.Mount(p.routes, enlistPath, p.transactions.Help)
-	nodecall.Mount(p.routes, live.HelpPath, tables.Help)
-	nodecall.Mount(p.routes, detour.Path, detour.NewAnswerer(p.reader.Held, p.writer.Codec(), p.kept).Answer)
+	iceberg.Mount(p.routes, iceberg.Config{Topics: p.topics, Tables: tables, Planner: planner, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
+	iceberg.MountParts(p.routes, tables.Help)
 	registry.Mount(p.routes, registry.Config{
 		Schemas: schemas, AwaitTranscript: p.recorder.AwaitChange, HeldUp: p.heldUp, Logger: cfg.Logger, Registerer: cfg.Registerer,
-	})
-	p.addLagAndTraffic()
-	undelete.Mount(p.routes, undelete.Config{Topics: p.topics, AwaitTranscript: p.recorder.AwaitSeen, HeldUp: p.heldUp})
-	erasures.Mount(p.routes, erasures.Config{
-		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Reader: p.reader, Transcript: p.recorder, Now: cfg.Now,
 	})
 	nodes.Mount(p.routes, nodes.Config{Cluster: p.member, Running: p.runningNodes})
 	p.console = console.Mount(p.routes, console.Config{
 		Broker: cfg.identity().Name, Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Schemas: schemas, Reader: p.reader,
-		Admin: p.kafka, Members: cfg.Members, SQL: cfg.SQL, SQLTransport: cfg.SQLTransport,
+		Members: cfg.Members, SQL: cfg.SQL, SQLTransport: cfg.SQLTransport,
 	})
 }
 

@@ -104,7 +104,6 @@ func (s *server) serveNodes(cfg Config) (stop func(), _ error) {
 	calls, rest := split.Match(cmux.HTTP2()), split.Match(cmux.HTTP1Fast())
 	rpc := v3rpc.Server(s.EtcdServer, nil, nil,
 		grpc.WaitForHandlers(true), // a call that outlived the database would crash the process
-		grpc.ChainStreamInterceptor(s.endLateWatches),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
 		grpc.StaticStreamWindowSize(catalog.WindowBytes), grpc.StaticConnWindowSize(catalog.WindowBytes))
 	routes := http.NewServeMux()

@@ -10,15 +10,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/api/nodecall"
-	"github.com/tarnhq/tarn/internal/base/processors"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/recovery/scrub"
@@ -30,18 +27,13 @@ import (
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/stream/detour"
 	"github.com/tarnhq/tarn/internal/table/commit"
-	"github.com/tarnhq/tarn/internal/table/erase"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/internal/table/gc"
-	"github.com/tarnhq/tarn/internal/table/latest"
 	"github.com/tarnhq/tarn/internal/table/merge"
-	"github.com/tarnhq/tarn/internal/table/publish"
 )
 
 // Config is what a Compactor needs.
@@ -57,17 +49,12 @@ type Config struct {
 	MemoryBytes int64
 	BackupEvery time.Duration // see backup.Config
 
-	// DialBroker, if set, reaches a broker's HTTP port, as a node. See package detour.
-	DialBroker func(ctx context.Context, address string) (net.Conn, error)
-
 	BackfillBytesPerS, TrimBytesPerS int64 // see merge.Config
 
 	// See scrub.Config. ScrubEvery is half of Grace if it is zero: a merged file
 	// can be made again for as long as its inputs are kept.
 	ScrubBytesPerSecond int64
 	ScrubEvery          time.Duration
-
-	Publish publish.Outside
 
 	// See commit.Config.
 	Now, Past func() time.Time
@@ -154,42 +141,23 @@ func (c *Compactor) run(ctx context.Context) error {
 	schemas := schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Secured: cfg.Secured, Logger: cfg.Logger})
 	room := &fold.LayoutRoom{Catalog: cat, Limits: cfg.Limits}
 	damaged := repair.NewSuspects[lane.ID]()
-	blockCalls := nodecall.NewClient(detour.Path, cfg.DialBroker)
-	defer blockCalls.Close()
-	events := detour.Around(store, detour.Writers(cat, blockCalls.Call), nil, cfg.Registerer)
-	ledger := txn.New(txn.Config{Cluster: member, Now: cfg.Now, Logger: cfg.Logger})
-	keeper := latest.New(latest.Config{
-		Catalog: cat, Store: store, Cluster: member, Topics: topics, Index: pages, MemoryBytes: cfg.share(10),
-		Owns: crew.OwnsBand, Logger: cfg.Logger, Registerer: cfg.Registerer,
-	})
-	folded := func(id topic.ID) {
-		keeper.Nudge(id)
-		committer.Nudge(id)
-	}
 	folder := fold.New(fold.Config{
-		Ledger:  ledger,
-		Catalog: cat, Store: events, Cluster: member, Topics: topics, Schemas: schemas, LayoutRoom: room,
-		MemoryBytes: cfg.foldBytes(), Proposed: folded, Damaged: damaged.Add, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Catalog: cat, Store: store, Cluster: member, Topics: topics, Schemas: schemas, LayoutRoom: room,
+		MemoryBytes: cfg.foldBytes(), Proposed: committer.Nudge, Damaged: damaged.Add, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	monitor := health.New(health.Config{
 		Role: string(nodestats.Compactor), Self: health.Node{Name: cfg.Name}, Catalog: cat, Cluster: member, Nodes: crew.nodes, Busy: crew.busy,
-		Short: processors.Short, Activity: activity, Gauges: gauges(activity.Gauges(cfg.Store, cfg.RawCatalog), folder),
+		Activity: activity, Gauges: gauges(activity.Gauges(cfg.Store, cfg.RawCatalog), folder),
 		OnChange: crew.setStandings, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	if err := monitor.Await(ctx); err != nil {
 		return err
 	}
 	bands := newBands(crew, folder, cfg.Registerer)
-	erasures := erase.New(erase.Config{
-		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Topics: topics, Index: pages, Grace: cfg.Grace, KeptFolder: repair.KeptFolder,
-		Owns: crew.OwnsTable, Mine: func() bool { return crew.Owns("erasures") }, Nudge: committer.Nudge,
-		Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
-	})
 	merger := merge.New(merge.Config{
 		Catalog: cat, Store: store, Cluster: member, Topics: topics, Index: pages,
 		Layouts:           fold.Layouts{Catalog: cat, Cluster: member, Topics: topics, Schemas: schemas, Room: room, Logger: cfg.Logger},
 		Schemas:           func() any { return schemas.Current() },
-		Erasures:          erasures.Of,
 		BackfillBytesPerS: cfg.BackfillBytesPerS, TrimBytesPerS: cfg.TrimBytesPerS,
 		Grace: cfg.Grace, MemoryBytes: cfg.MergeBytes(), Owns: crew.OwnsBand, Busy: bands.Behind,
 		Borrow: folder.Reserve, Proposed: committer.Nudge, Now: cfg.Now, Past: cfg.Past, Logger: cfg.Logger, Registerer: cfg.Registerer,
@@ -205,7 +173,6 @@ func (c *Compactor) run(ctx context.Context) error {
 	}
 	sweeper := gc.New(gc.Config{
 		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace, Record: recorder.Record, RecordHorizon: recorder.RecordHorizon,
-		RecordKeys: recorder.RecordKeys, Shares: func() []gc.Share { return gc.Shares(len(topics.Current().All()), crew.Owns) },
 		Mine: func() bool { return crew.Owns("sweep") }, Unattended: crew.isEmpty, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 
@@ -225,11 +192,6 @@ func (c *Compactor) run(ctx context.Context) error {
 		Store:   store, Grace: cfg.Grace, Owns: crew.OwnsBand, Logger: cfg.Logger,
 	})
 
-	publisher := publish.Config{
-		Outside: cfg.Publish, Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Topics: topics,
-		Grace: cfg.Grace, Owns: crew.Owns, Logger: cfg.Logger, Registerer: cfg.Registerer,
-	}
-
 	reporter := nodestats.Reporter{
 		Identity: nodestats.Identity{Role: nodestats.Compactor, Name: cfg.Name}, Catalog: cat, Cluster: member, Metrics: cfg.Gatherer, Ready: c.Ready,
 	}
@@ -238,14 +200,11 @@ func (c *Compactor) run(ctx context.Context) error {
 	announce := func(ctx context.Context) {
 		store.While(ctx, cfg.Logger, crew.Announce, func(ctx context.Context) error { return store.AwaitSilence(ctx, objstore.Patience) })
 	}
-	for _, run := range []func(context.Context){topics.Run, crew.Run, monitor.Run, announce, bands.Run, committer.Run, merger.Run, keeper.Run, scrubber.Run, producers.Run, sizes.Run, reporter.Run} {
+	for _, run := range []func(context.Context){topics.Run, crew.Run, monitor.Run, announce, bands.Run, committer.Run, merger.Run, scrubber.Run, producers.Run, sizes.Run, reporter.Run} {
 		parts.Go(func() error { run(ctx); return nil })
 	}
-	parts.Go(func() error { publisher.Run(ctx); return nil })
-	parts.Go(func() error { erasures.Run(ctx); return nil })
 	parts.Go(func() error { c.mendSpills(ctx, damaged); return nil })
 	parts.Go(func() error { c.mendIndexes(ctx, damagedIndexes); return nil })
-	parts.Go(func() error { ledger.Run(ctx, recorder); return nil })
 	parts.Go(func() error { return member.Run(ctx) })
 	parts.Go(func() error { return recorder.Run(ctx) })
 	parts.Go(func() error { return sweeper.Run(ctx) })

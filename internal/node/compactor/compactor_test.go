@@ -392,19 +392,8 @@ func TestManyTablesKeepTheDefaultLag(t *testing.T) {
 		}
 		s.start("x")
 		var worst time.Duration
-		var loads sync.WaitGroup
-		defer loads.Wait()
-		engine := s.engine()
 		for range 18 {
 			s.send(topics...)
-			// Among so many, only a table that is loaded is committed at once.
-			for _, tp := range topics {
-				loads.Go(func() {
-					if _, err := engine.Committed(s.t.Context(), tp.ID); err != nil {
-						s.t.Error(err)
-					}
-				})
-			}
 			time.Sleep(time.Second)
 			s.check()
 			for _, tp := range topics {

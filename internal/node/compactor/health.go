@@ -7,9 +7,8 @@ import (
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
-// Busy compactors that share a machine wait for two or three seconds whenever their rounds fall
-// together, and keep up all the same. To move their bands would only add to the lag.
-var foldSignal = health.Signal{Name: "fold", Ratio: 2, Floor: 4 * time.Second}
+// The floor is a wait that a table's lag has room for.
+var foldSignal = health.Signal{Name: "fold", Ratio: 2, Floor: 1500 * time.Millisecond}
 
 // storeFloor is well above a broker's. A compactor makes few PUTs, in bursts and of
 // many sizes, and each needless suspicion sets several nodes probing the store for seconds.

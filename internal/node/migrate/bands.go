@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -18,24 +16,6 @@ import (
 
 // maxParallelBands bounds the bands in memory. Each has at most 16 MiB of entries.
 const maxParallelBands = 16
-
-// closingsPerCommit leaves room for what the fence adds to a transaction.
-const closingsPerCommit = catalog.MaxOps / 2
-
-// closeLanes keeps a fenced broker that still runs from saying where a partition ends. It must come
-// before joinLanes, since such a broker takes a lane without entries for an empty one.
-func (m *migration) closeLanes(ctx context.Context) error {
-	var closings []catalog.Op
-	for _, id := range m.topics.Current().LanesInUse() {
-		closings = append(closings, id.Close())
-	}
-	for ops := range slices.Chunk(closings, closingsPerCommit) {
-		if _, err := m.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: ops}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // joinLanes gives each band one commit order in the place of its lanes' own. A band is one
 // transaction, which deletes its lanes' entries. So those that are left say what is still to do.
@@ -55,11 +35,13 @@ func (m *migration) joinLanes(ctx context.Context) error {
 
 // firstUnjoined returns the band of the first lane's entry among some keys.
 func (m *migration) firstUnjoined(ctx context.Context, keys catalog.Range) (_ lane.Band, found bool, _ error) {
-	key, err := lane.FirstOwnEntry(ctx, m.Cluster.Catalog(), catalog.Latest, keys)
-	if err != nil || key == "" {
+	keys.Limit = 1
+	keys.KeysOnly = true
+	view, err := m.Cluster.Catalog().Read(ctx, catalog.Latest, keys)
+	if err != nil || len(view.Ranges[0]) == 0 {
 		return 0, false, err
 	}
-	id, _, err := lane.ParseEntryKey(key)
+	id, _, err := lane.ParseEntryKey(view.First(0).Key)
 	return id.Band(), err == nil, err
 }
 

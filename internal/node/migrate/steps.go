@@ -29,7 +29,6 @@ var stepsBeforeThePause = []step{
 // entry or checkpoint in the catalog, which no repair mends, and without which offsets could be given out twice.
 var stepsInThePause = []step{
 	{"record the new level in the bucket", 3, (*migration).markBucket},
-	{"close the lanes to the earlier release", 3, (*migration).closeLanes},
 	{"give each band one commit order", 3, (*migration).joinLanes},
 	{"keep the rows that have left the stream", 1, (*migration).keepRowsBelowStarts},
 	{"store the first image of the new level", 3, (*migration).storeImage},

@@ -33,13 +33,9 @@ const (
 
 // An Account is what one user is charged. What was made below format level 2 has no User.
 type Account struct {
-	User        string `json:"user"`
-	Topics      int64  `json:"topics"`
-	Partitions  int64  `json:"partitions"`
-	Groups      int64  `json:"groups"`
-	LayoutBytes int64  `json:"layout_bytes"`
-	SchemaBytes int64  `json:"schema_bytes"`
-	GroupBytes  int64  `json:"group_bytes"`
+	User                                 string
+	Topics, Partitions, Groups           int64
+	LayoutBytes, SchemaBytes, GroupBytes int64
 }
 
 // Read returns every Account, by name.
@@ -57,12 +53,10 @@ func Read(ctx context.Context, c *cluster.Cluster, log *slog.Logger) ([]Account,
 		byUser[user] = cmp.Or(byUser[user], &Account{User: user})
 		return byUser[user]
 	}
-	for _, t := range topics.Current().WithDeleted().All() {
+	for _, t := range topics.Current().All() {
 		a := of(t.User)
-		if t.Deleted == nil {
-			a.Topics++
-			a.Partitions += int64(t.Partitions)
-		}
+		a.Topics++
+		a.Partitions += int64(t.Partitions)
 		if table := tables[t.ID]; table != nil {
 			a.LayoutBytes += int64(len(envelope.JSON(table.Layout)))
 		}

@@ -15,13 +15,8 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-const (
-	// lookTimeout bounds a read of the cursor for a caller whose own time may be up.
-	lookTimeout = time.Second
-	// readersPatience is how long the transcript may stand still before readers go on without it.
-	// A store or a catalog that takes no writes must not stop them.
-	readersPatience = 10 * time.Second
-)
+// lookTimeout bounds a read of the cursor for a caller whose own time may be up.
+const lookTimeout = time.Second
 
 var errNoWholeImage = errors.New("a value has been damaged since the transcript began, so a restore may have nothing to go back to (see docs/operate/recovery.md)")
 
@@ -78,7 +73,7 @@ func (r *Recorder) AwaitTopic(ctx context.Context, change topic.Change) error {
 func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision) error {
 	turns := []*turn{r.turn, r.entriesTurn}
 	for _, t := range turns {
-		t.need(revision)
+		t.await(revision)
 	}
 	for _, t := range turns {
 		// The hint has a checksum, and is written with the cursor.
@@ -88,26 +83,6 @@ func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-		}
-	}
-	return nil
-}
-
-// AwaitShowable returns once a restore would not take back what the catalog had at a revision, or else
-// once the transcript has stood still for readersPatience. It hurries nobody, so readers cause no more Images.
-func (r *Recorder) AwaitShowable(ctx context.Context, revision catalog.Revision) error {
-	for hinted := r.turn.current(); hinted.through < revision && !r.cfg.Cluster.ReadOnly(); hinted = r.turn.current() {
-		r.turn.want(revision)
-		_, stoodStill := r.turn.lag()
-		if stoodStill >= readersPatience {
-			// This fails if the reason is that the catalog has just been lost.
-			return r.turn.mirror.Sync(ctx)
-		}
-		select {
-		case <-hinted.outdated:
-		case <-time.After(readersPatience - stoodStill):
-		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
 	return nil

@@ -275,7 +275,7 @@ func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
 					must(0, n.confirm(s.ctx, d.next, stored.revision))
 				})
 			}
-			if d := must(n.readEntries(s.ctx, new(round))); len(d.image.Log) > 0 {
+			if d := must(n.readEntries(s.ctx)); len(d.image.Log) > 0 {
 				stalled = append(stalled, func() {
 					must(0, n.storeEntries(s.ctx, d))
 					must(0, n.confirmEntries(s.ctx, d))
@@ -803,7 +803,7 @@ func TestABacklogOfManyBandsIsReadInPages(t *testing.T) {
 			s.append(s.member, longest)
 		}
 		must(0, n.Record(s.ctx))
-		got := must(n.readEntries(s.ctx, new(round))).after.Heads
+		got := must(n.readEntries(s.ctx)).after.Heads
 		isAt := func(head claims.Head, p lane.Position) bool { return head.Position == p }
 		if !maps.EqualFunc(got, s.heads, isAt) || s.recorded(longest) != s.heads[longest] {
 			t.Errorf("the transcript has got to %v, not to %v", got, s.heads)
@@ -821,7 +821,7 @@ func TestTheCursorForgetsABandThatIsDropped(t *testing.T) {
 	s.storeNewestSegments()
 	n := s.node(false)
 	must(0, n.Record(s.ctx))
-	if got := must(n.readEntries(s.ctx, new(round))).after.Heads; !maps.Equal(got, map[lane.Band]claims.Head{1: {Position: 3, Term: 1}}) {
+	if got := must(n.readEntries(s.ctx)).after.Heads; !maps.Equal(got, map[lane.Band]claims.Head{1: {Position: 3, Term: 1}}) {
 		t.Error(got)
 	}
 }

@@ -425,27 +425,3 @@ func TestTheDeletionOfAGroupThatOnlyABackupHasSeenIsRecorded(t *testing.T) {
 		}
 	})
 }
-
-func TestANodeStartsIfWhatWasLostComesBackWhileItAsksForAnotherToVouch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		n := s.node(false)
-		must(0, n.Record(s.ctx))
-		s.append(s.member, 0)
-		must(0, n.Record(s.ctx))
-		copies := must(list(s.ctx, s.store))[0].objects()
-		image := must(s.store.Get(s.ctx, copies[0], objstore.Range{}))
-		must(0, s.store.Delete(s.ctx, copies...))
-		member := must(cluster.Join(s.ctx, s.catalog, s.store))
-
-		began := time.Now()
-		if err := verifyBucket(s.ctx, member, s.store); !errors.Is(err, cluster.ErrOldBucket) {
-			t.Fatalf("while it is lost: %v", err)
-		}
-		oneLook := time.Since(began)
-		time.AfterFunc(oneLook+time.Millisecond, func() { must(0, s.store.Put(s.ctx, copies[0], image)) })
-		if err := refuseOldBucket(s.ctx, member, s.store); err != nil {
-			t.Error(err)
-		}
-	})
-}

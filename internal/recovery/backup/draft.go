@@ -125,11 +125,10 @@ func (d *draft) readValues(ctx context.Context, items []catalog.Item) error {
 			wanted = append(wanted, &items[i])
 		}
 	}
-	values, err := d.readMany(ctx, keys)
+	view, err := d.catalog.Read(ctx, d.image.Revision, keys...)
 	if err != nil {
 		return err
 	}
-	view := catalog.View{Ranges: values}
 	for i, item := range wanted {
 		item.Value = view.First(i).Value
 		if !d.passes(*item) {
@@ -174,10 +173,20 @@ func (d *draft) readOwed(ctx context.Context) error {
 
 // readGroupLogs adds the new chunks of the groups whose heads have changed.
 func (d *draft) readGroupLogs(ctx context.Context) error {
-	chunks, err := d.listChunks(ctx)
+	var logs []catalog.Range
+	for _, item := range d.image.Items {
+		if item.Revision <= d.image.Since {
+			continue
+		}
+		if log, isHead := groupstore.LogOf(item.Key); isHead {
+			logs = append(logs, log)
+		}
+	}
+	view, err := d.catalog.Read(ctx, d.image.Revision, keysOnly(logs)...)
 	if err != nil {
 		return err
 	}
+	chunks := slices.Concat(view.Ranges...)
 	if err := d.readValues(ctx, chunks); err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"path"
 	"slices"
 	"time"
 
@@ -106,28 +105,27 @@ func (r *Recorder) keepEntries(ctx context.Context) (time.Duration, error) {
 	return slowEntriesEvery, err
 }
 
-// copyEntries writes a round of Images, and returns the last draft.
+// copyEntries writes Images until it has caught up, and returns the last draft.
 // It writes one without news too, if the last Anchor's horizon is below the given one.
 func (r *Recorder) copyEntries(ctx context.Context, horizon cluster.Generation) (*entriesDraft, error) {
 	if err := r.copying.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer r.copying.Release(1)
-	var round round
 	for {
-		d, err := r.copySomeEntries(ctx, &round, horizon)
+		d, err := r.copySomeEntries(ctx, horizon)
 		if err != nil || !d.isFull {
 			return d, err
 		}
 	}
 }
 
-func (r *Recorder) copySomeEntries(ctx context.Context, round *round, horizon cluster.Generation) (*entriesDraft, error) {
+func (r *Recorder) copySomeEntries(ctx context.Context, horizon cluster.Generation) (*entriesDraft, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	// Backups go by this turn's hint, so it also follows the keys.
 	awaited := r.entriesTurn.isAwaited() || r.turn.current().through > r.entriesTurn.current().through
-	d, err := r.readEntries(ctx, round)
+	d, err := r.readEntries(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +135,7 @@ func (r *Recorder) copySomeEntries(ctx context.Context, round *round, horizon cl
 
 	reachesHorizon := d.after.Horizon < horizon && horizon <= d.next.Horizon
 	switch {
-	case len(d.image.Log) > 0, d.next.Era != d.after.Era, reachesHorizon, round.images > 1:
+	case len(d.image.Log) > 0, d.next.Era != d.after.Era, reachesHorizon:
 		if err := r.storeEntries(ctx, d); err != nil {
 			return nil, err
 		}
@@ -154,10 +152,8 @@ func (r *Recorder) copySomeEntries(ctx context.Context, round *round, horizon cl
 // confirmEntries stores the cursor of a draft whose Image is in the bucket, or was not needed.
 func (r *Recorder) confirmEntries(ctx context.Context, d *entriesDraft) error {
 	puts := []catalog.Op{catalog.Put(entriesCursorKey, d.next.encode())}
-	if d.isFull {
-		puts = append(puts, catalog.Put(entryHints+busyHint, nil))
-	} else {
-		puts = append(puts, catalog.Put(entryHints+throughHint, throughFormat.Marshal(d.round.began)))
+	if !d.isFull {
+		puts = append(puts, catalog.Put(entryHints+throughHint, throughFormat.Marshal(d.image.Revision)))
 	}
 	return r.replaceCursor(ctx, catalog.Unchanged(entriesCursorKey, d.replaces), puts)
 }
@@ -203,11 +199,10 @@ func (d *entriesDraft) forgetDropped(ctx context.Context, cat catalog.Reader) er
 type entriesDraft struct {
 	after, next entriesCursor
 	replaces    catalog.Revision // of the key that holds after
-	round       *round
 
-	anchor      *claims.Anchor // as it was before the entries were read, with their heads
-	image       *Image
-	bytes, room int
+	anchor *claims.Anchor // as it was before the entries were read, with their heads
+	image  *Image
+	bytes  int
 	// isFull says that there are more entries, and hasGap that some have been trimmed.
 	isFull, hasGap bool
 	// stuck are the bands that have a damaged entry. Their heads stay before it, so it is read again.
@@ -218,7 +213,7 @@ type entriesDraft struct {
 var errImageFull = errors.New("the image is full")
 
 // readEntries drafts the next Image. Entries never change, so it reads them at no one revision, however long that lasts.
-func (r *Recorder) readEntries(ctx context.Context, round *round) (*entriesDraft, error) {
+func (r *Recorder) readEntries(ctx context.Context) (*entriesDraft, error) {
 	id := r.cfg.Cluster.Identity()
 	item, readAt, err := r.readOwnKey(ctx, entriesCursorKey)
 	if err != nil {
@@ -236,16 +231,15 @@ func (r *Recorder) readEntries(ctx context.Context, round *round) (*entriesDraft
 		return nil, err
 	}
 	anchor := anchorIn(view, id.Epoch)
-	round.join(anchor, readAt)
 
 	d := &entriesDraft{
-		after: after, next: after, replaces: item.Revision, round: round, stuck: map[lane.Band]bool{}, anchor: anchor, room: r.entriesBytes,
+		after: after, next: after, replaces: item.Revision, stuck: map[lane.Band]bool{}, anchor: anchor,
 		image: &Image{Cluster: id, Level: level.Newest, Revision: readAt, Since: after.newest, Follows: after.newest, TakenMs: nowMs(), OnlyEntries: true},
 	}
 	d.next.Heads = maps.Clone(after.Heads)
 	d.next.newest = readAt
 	anchor.Heads = maps.Clone(after.Heads)
-	err = readPages(ctx, r.cfg.Catalog, catalog.Latest, round.rangesAfter(after.Heads), d.add)
+	err = readPages(ctx, r.cfg.Catalog, catalog.Latest, rangesAfter(after.Heads), d.add)
 	d.isFull = errors.Is(err, errImageFull)
 	if err != nil && !d.isFull {
 		return nil, err
@@ -254,8 +248,17 @@ func (r *Recorder) readEntries(ctx context.Context, round *round) (*entriesDraft
 	return d, nil
 }
 
+// rangesAfter returns the keys of the later entries. Each range runs on to the next known band, and so covers any new ones.
+func rangesAfter(heads map[lane.Band]claims.Head) []catalog.Range {
+	var known []catalog.Range
+	for band, head := range heads {
+		known = append(known, catalog.Range{Start: band.After(0).Start, End: band.After(head.Position).Start})
+	}
+	return without([]catalog.Range{entryKeys}, known)
+}
+
 func (d *entriesDraft) add(item catalog.Item) error {
-	if d.bytes >= d.room {
+	if d.bytes >= maxEntriesBytes {
 		return errImageFull
 	}
 	e, err := decodeBandEntry(item)
@@ -272,7 +275,6 @@ func (d *entriesDraft) add(item catalog.Item) error {
 		return nil
 	}
 
-	d.round.note(e)
 	d.hasGap = d.hasGap || e.Position > d.anchor.Heads[e.Band].Position+1
 	d.anchor.Heads[e.Band] = claims.HeadOf(e)
 	if !d.stuck[e.Band] {
@@ -280,7 +282,7 @@ func (d *entriesDraft) add(item catalog.Item) error {
 	}
 	item.Revision = min(item.Revision, d.image.Revision) // an Image holds nothing from after its own
 	d.image.Log = append(d.image.Log, item)
-	d.image.newestSegment = max(d.image.newestSegment, path.Base(e.Segment)) // these sort by generation
+	d.image.newestSegment = max(d.image.newestSegment, e.Segment) // names sort by generation
 	d.bytes += len(item.Value)
 	return nil
 }

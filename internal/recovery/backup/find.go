@@ -398,7 +398,7 @@ func (f *Found) EverHad(ctx context.Context) (map[topic.ID]bool, error) {
 	had := map[topic.ID]bool{}
 	err := f.walk(ctx, topic.Keys, func(item catalog.Item) error {
 		// A value that is damaged has been noted already, and tells of no topic.
-		if one, err := topic.NewSetWithDeleted([]catalog.Item{item}); err == nil && len(one.All()) > 0 {
+		if one, err := topic.NewSet([]catalog.Item{item}); err == nil && len(one.All()) > 0 {
 			had[one.All()[0].ID] = true
 		}
 		return nil

@@ -79,9 +79,8 @@ type Image struct {
 	// OnlyEntries marks an Image of entries. It has no Items.
 	OnlyEntries bool
 
-	newestSegment string            // that Log's entries name; only the Image's own name tells of it
-	lean          bool              // a backup that leaves the producers to another; only its name says so
-	putOff        map[string]*order // those whose entries a backup in the making still lacks
+	newestSegment string // that Log's entries name; only the Image's own name tells of it
+	lean          bool   // a backup that leaves the producers to another; only its name says so
 	// parts hold those values of a large backup that Items has empty. Only the code
 	// that stores and fetches it sees such an Image.
 	parts parts
@@ -282,7 +281,7 @@ func (im *Image) In(r catalog.Range) (items []catalog.Item) {
 // Tables decodes the topics and tables of an Image that has all its values.
 // Every topic has a table, which may be empty.
 func (im *Image) Tables() (*topic.Set, map[topic.ID]*index.Table, error) {
-	topics, err := topic.NewSetWithDeleted(im.In(topic.Keys))
+	topics, err := topic.NewSet(im.In(topic.Keys))
 	if err != nil {
 		return nil, nil, err
 	}

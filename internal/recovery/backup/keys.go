@@ -8,16 +8,13 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/audit"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -38,7 +35,6 @@ var (
 		checkpointKeys,
 		cluster.Keys,
 		laneEntryKeys,
-		erasure.Keys,
 		ForkKeys,
 		groupstore.Keys,
 		catalog.Prefix(index.LayoutPrefix),
@@ -46,7 +42,6 @@ var (
 		schema.Keys,
 		tableKeys,
 		topic.Keys,
-		txn.Keys,
 	}
 	// transient are hints, announcements, and work that can be done again.
 	transient = []catalog.Range{
@@ -54,21 +49,15 @@ var (
 		catalog.Key("hurry"),        // only older releases write it
 		catalog.Prefix(ownPrefix),
 		catalog.Prefix(index.ProposalPrefix),
-		audit.Keys, // the brokers' logs have the same
-		catalog.Prefix("changes/"),
 		catalog.Prefix("compactors/"),
 		catalog.Prefix("fanout/"),
 		catalog.Prefix("health/"), // but see isDrain
-		catalog.Prefix("knock/"),
-		catalog.Prefix(index.LatestPrefix),
 		catalog.Prefix("pause/"),
-		catalog.Prefix("published/"), // publishers point anew well within the grace period
 		catalog.Prefix("pulse/"),
 		catalog.Prefix("remake/"),
 		catalog.Prefix("routes/"),
 		catalog.Prefix("scrub/"),
 		catalog.Prefix("traffic/"),
-		catalog.Prefix("watched/"),
 		catalog.Prefix("weights/"),
 	}
 )

@@ -48,10 +48,6 @@ func Move(ctx context.Context, c *cluster.Cluster, store objstore.Store, find fu
 	err = c.Move(ctx, unchanged)
 	if errors.Is(err, catalog.ErrConflict) {
 		return ErrStillWriting
-	} else if err != nil {
-		return err
 	}
-	// A restore learns the log buckets from the newest Image.
-	_, _, err = Save(ctx, c, store)
 	return err
 }

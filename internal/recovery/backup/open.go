@@ -30,7 +30,10 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 		// No deadline: the listing is long after compactors have been away for hours.
 		err := VerifyCatalog(ctx, cfg.Cluster, cfg.Store)
 		if err == nil {
-			err = refuseOldBucket(ctx, cfg.Cluster, cfg.Store)
+			err = verifyBucket(ctx, cfg.Cluster, cfg.Store)
+		}
+		if errors.Is(err, cluster.ErrOldBucket) && cfg.Cluster.Vouched(ctx) {
+			err = nil // it is no copy, but has lost those objects
 		}
 		if err == nil {
 			err = cfg.Cluster.Introduce(ctx)
@@ -53,19 +56,6 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 		}
 		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
 	}
-}
-
-// refuseOldBucket is verifyBucket, unless a running node vouches for the bucket.
-func refuseOldBucket(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
-	err := verifyBucket(ctx, c, store)
-	if !errors.Is(err, cluster.ErrOldBucket) {
-		return err
-	}
-	if c.Vouched(ctx) {
-		return nil // it is no copy, but has lost those objects
-	}
-	// That took a while, and a refusal stops the node for good. The segment may be back by now.
-	return verifyBucket(ctx, c, store)
 }
 
 // VerifyCatalog returns cluster.ErrMismatch if the catalog is older than an Image

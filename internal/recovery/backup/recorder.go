@@ -60,10 +60,6 @@ type Recorder struct {
 	copying  *semaphore.Weighted // held while entries are copied, and guards forgotAt
 	forgotAt time.Time
 
-	lastBackup atomic.Pointer[takenBackup]
-	// These are maxEntriesBytes and maxPromptBytes, which tests cannot afford to reach.
-	entriesBytes, promptBytes int
-
 	complaints        rate.Sometimes
 	images, bytes     *prometheus.CounterVec
 	failures, damaged prometheus.Counter
@@ -96,18 +92,15 @@ func newRecorder(cfg Config) *Recorder {
 		cfg.Preferred = func() bool { return false }
 	}
 	r := &Recorder{
-		cfg:          cfg,
-		turn:         newTurn(cfg.Catalog, cfg.Cluster, keyHints, keysPatience),
-		entriesTurn:  newTurn(cfg.Catalog, cfg.Cluster, entryHints, entriesPatience),
-		stepping:     semaphore.NewWeighted(1),
-		copying:      semaphore.NewWeighted(1),
-		entriesBytes: maxEntriesBytes,
-		promptBytes:  maxPromptBytes,
-		complaints:   rate.Sometimes{Interval: complainEvery},
+		cfg:         cfg,
+		turn:        newTurn(cfg.Catalog, cfg.Cluster, keyHints, keysPatience),
+		entriesTurn: newTurn(cfg.Catalog, cfg.Cluster, entryHints, entriesPatience),
+		stepping:    semaphore.NewWeighted(1),
+		copying:     semaphore.NewWeighted(1),
+		complaints:  rate.Sometimes{Interval: complainEvery},
 	}
 	r.cursors = catalog.NewFresh(r.learnCursor)
 	r.known.Store(new(storedCursor))
-	r.lastBackup.Store(new(takenBackup))
 	r.registerMetrics()
 	r.cfg.Catalog = countReads(cfg.Catalog, cfg.Registerer)
 	return r
@@ -180,11 +173,6 @@ func (r *Recorder) Record(ctx context.Context) error {
 	if _, err := r.copyEntries(ctx, 0); err != nil {
 		return err
 	}
-	return r.RecordKeys(ctx)
-}
-
-// RecordKeys is Record without the entries.
-func (r *Recorder) RecordKeys(ctx context.Context) error {
 	next, err := r.step(ctx)
 	if err != nil {
 		return err
@@ -210,7 +198,6 @@ func (r *Recorder) step(ctx context.Context) (cursor, error) {
 	}
 	defer r.stepping.Release(1)
 
-	began := time.Now()
 	awaited := r.turn.isAwaited()
 	stored, err := r.readCursor(ctx)
 	if err != nil {
@@ -227,8 +214,6 @@ func (r *Recorder) step(ctx context.Context) (cursor, error) {
 		r.reportDamage(errors.Join(d.damaged...))
 	}
 	switch {
-	case d.news && !d.image.isWhole() && d.hasTransactions():
-		return r.storeWithSecond(ctx, d, stored.revision, began)
 	case d.news:
 		if err := r.store(ctx, d.image); err != nil {
 			return cursor{}, err

@@ -8,9 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -19,14 +17,6 @@ const (
 	// are kept are taken anew. The transcript can then go, and so can a backup from a
 	// backlog, either of which may be larger than all else that an idle cluster stores.
 	quietPart = 10
-	// That is done after lullPart already, but on average only once in BackupEvery, since a cluster with
-	// few events is always in a lull. A backlog that is worked off in fits may use savedLulls in a row.
-	lullPart   = 40
-	savedLulls = 4
-	// backupTimeout leaves room for two long rounds of entries.
-	backupTimeout = 2 * stepTimeout
-	// entriesHeadStart bounds how long a backup that has been read waits for the transcript of entries.
-	entriesHeadStart = 10 * time.Second
 	// retryBackup keeps a backup that cannot be taken from burdening the catalog.
 	retryBackup = 30 * time.Second
 	// settleIn is how long a broker has the turn before the backups are its job too.
@@ -73,22 +63,15 @@ func (r *Recorder) keepMarks(ctx context.Context) error {
 func (r *Recorder) keepBackups(ctx context.Context) error {
 	var due [whenQuiet + 1]time.Time
 	var settled catalog.Revision // how far the transcript was when it last needed no backup
-	lulls := lulls{allowed: rate.NewLimiter(rate.Every(r.cfg.BackupEvery), savedLulls)}
 	for backoff.Sleep(ctx, time.Second) == nil {
 		held, heldFor := r.entriesTurn.held()
 		h := r.entriesTurn.current()
-		standsIn := !r.cfg.Preferred() && heldFor < settleIn
-		if !held || standsIn || r.cfg.Cluster.ReadOnly() {
-			continue
-		}
-		isQuiet := time.Since(h.advanced) > r.cfg.BackupEvery/quietPart
-		// While entries come, through moves every slowEntriesEvery.
-		isLull := !isQuiet && time.Since(h.advanced) > max(r.cfg.BackupEvery/lullPart, slowEntriesEvery+time.Second)
 		now := onSchedule
-		if isQuiet && settled != h.through || isLull && lulls.use(h.through) {
+		if time.Since(h.advanced) > r.cfg.BackupEvery/quietPart && settled != h.through {
 			now = whenQuiet
 		}
-		if time.Now().Before(due[now]) {
+		standsIn := !r.cfg.Preferred() && heldFor < settleIn
+		if !held || standsIn || r.cfg.Cluster.ReadOnly() || time.Now().Before(due[now]) {
 			continue
 		}
 		wrote, err := r.backUpIfNeeded(ctx, now, h.through)
@@ -97,8 +80,6 @@ func (r *Recorder) keepBackups(ctx context.Context) error {
 			due[now] = time.Now().Add(min(retryBackup, r.cfg.BackupEvery))
 		case now != whenQuiet:
 			due[now] = time.Now().Add(r.cfg.BackupEvery)
-		case !wrote && isLull:
-			lulls.finished = true // the horizon may yet free more, so it has not settled
 		case !wrote:
 			settled = h.through
 		}
@@ -107,22 +88,6 @@ func (r *Recorder) keepBackups(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// lulls rations those in which backups are taken.
-type lulls struct {
-	allowed  *rate.Limiter
-	through  catalog.Revision // where the transcript stood in the last one
-	finished bool
-}
-
-// use reports whether backups may be taken in the lull at a revision.
-func (l *lulls) use(through catalog.Revision) bool {
-	if l.through != through && l.allowed.Allow() {
-		l.through = through
-		l.finished = false
-	}
-	return l.through == through && !l.finished
 }
 
 // backUpIfNeeded writes nothing in a cluster that has long been idle.
@@ -165,9 +130,6 @@ func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through cat
 	return true, r.backUp(ctx, lean)
 }
 
-// BackUp takes a backup as Run does, but at once.
-func (r *Recorder) BackUp(ctx context.Context) error { return r.backUp(ctx, false) }
-
 // backUp stores a backup, and deletes what that makes needless. If a value is damaged
 // it does neither, so the older Images stay, and with them the value as it was.
 func (r *Recorder) backUp(ctx context.Context, lean bool) error {
@@ -177,7 +139,7 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 		return err
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	copies, err := r.listCopies(ctx)
 	if err != nil {
@@ -187,27 +149,16 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 	if err != nil {
 		return err
 	}
-	taken := takenBackup{im.Revision, r.cfg.Cluster.Generation()}
-	if im.putOff != nil {
-		if _, err := r.step(ctx); err != nil {
-			return err
-		}
-	}
-	if err := r.storeAfterEntries(ctx, w, im); err != nil {
+	// The backup has no producers from before its checkpoints. If those are lost, a restore needs the entries up to its Anchor.
+	if _, err := r.copyEntries(ctx, 0); err != nil {
 		return err
 	}
-	previous := *r.lastBackup.Swap(&taken)
-	leftSome, err := r.copySpills(ctx, im, copies, previous.generation)
-	if err != nil {
+	if err := r.copySpills(ctx, im, copies); err != nil {
 		return err
 	}
 	all, err := list(ctx, r.cfg.Store)
 	if err != nil {
 		return err
-	}
-	// The entries of a spill that was left are in this node's previous backup, or in later Images. Those must stay.
-	if leftSome && backupsAfter(all, im.Cluster.Epoch, previous.revision) > 1 {
-		return nil
 	}
 	if err := r.cfg.Store.Delete(ctx, needless(all, im.horizon())...); err != nil {
 		return err
@@ -215,57 +166,18 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 	return deleteNeedlessParts(ctx, r.cfg.Store, all)
 }
 
-// storeAfterEntries stores a backup once the transcript has the entries up to its Anchor. The backup has no producers from
-// before its checkpoints. If those are lost a restore needs these entries, and it follows claims only from the newest Anchor.
-func (r *Recorder) storeAfterEntries(ctx context.Context, w *partWriter, im *Image) error {
-	copying, cancel := context.WithTimeout(ctx, entriesHeadStart)
-	defer cancel()
-	if _, err := r.copyEntries(copying, 0); err == nil {
-		return r.storeBackup(ctx, w, im)
-	}
-
-	// A transcript that lags or fails is all the more reason to have a backup.
-	if err := r.storeBackup(ctx, w, im); err != nil {
-		return err
-	}
-	_, err := r.copyEntries(ctx, 0)
-	return err
-}
-
-// A takenBackup says when one's keys were read, and by when its entries.
-type takenBackup struct {
-	revision   catalog.Revision
-	generation cluster.Generation
-}
-
-func backupsAfter(all []source, epoch uint16, revision catalog.Revision) (count int) {
-	for _, s := range all {
-		if s.isBackup() && s.epoch == epoch && s.revision > revision {
-			count++
-		}
-	}
-	return count
-}
-
-// completeBackup reads the Image that goes with w's parts.
+// completeBackup stores the Image that names w's parts.
 func (r *Recorder) completeBackup(ctx context.Context, w *partWriter, lean bool) (*Image, error) {
 	r.bytes.WithLabelValues(backupKind).Add(float64(w.storedBytes))
-	im, at, err := takeBackup(ctx, r.cfg.Catalog, backupOptions{lean: lean, stored: w.stored, promptBytes: r.promptBytes})
+	im, at, err := takeBackup(ctx, r.cfg.Catalog, lean, w.stored)
 	if err != nil {
 		return nil, err
 	}
 	im.Revision = at // so that it counts as no older than the transcript was
-	if im.putOff != nil {
-		return im, im.addPutOff(ctx, r.cfg.Catalog)
-	}
-	return im, nil
-}
-
-func (r *Recorder) storeBackup(ctx context.Context, w *partWriter, im *Image) (err error) {
 	if im.parts, err = w.handOver(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	return r.store(ctx, im)
+	return im, r.store(ctx, im)
 }
 
 // beginWithBackup returns the cursor that a transcript which starts afresh goes on from. An Image with all
@@ -280,12 +192,6 @@ func (r *Recorder) beginWithBackup(ctx context.Context, first cursor) (cursor, e
 	if errors.Is(err, envelope.ErrCorrupt) {
 		return first, nil // only the transcript can do without a value
 	} else if err != nil {
-		return first, err
-	}
-	if im.putOff != nil {
-		im.Anchor = nil // it may pass entries that were trimmed, and no Image of the keys can come first
-	}
-	if err := r.storeBackup(ctx, w, im); err != nil {
 		return first, err
 	}
 	return cursor{level: first.level, through: im.Revision, newest: im.Revision, previous: im.Revision, sound: im.Revision}, nil

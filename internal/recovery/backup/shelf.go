@@ -230,17 +230,13 @@ func list(ctx context.Context, store objstore.Store) (all []source, _ error) {
 // folded. A restore that finds damage takes any block from the horizon on that no entry names for lost.
 func needless(all []source, horizon cluster.Generation) (objects []string) {
 	backups := 0
-	var lastBackup source
 	for _, s := range all {
 		switch {
 		case s.isBackup():
 			backups++
-			lastBackup = s
 			if backups > keptBackups {
 				objects = append(objects, s.objects()...)
 			}
-		case backups == 2 && s.hasOnlyEntries() && s.epoch == lastBackup.epoch && s.revision == lastBackup.revision:
-			// It goes with that backup, which has not followed it.
 		case backups >= 2 && (s.segments == 0 || s.segments < horizon):
 			objects = append(objects, s.objects()...)
 		}

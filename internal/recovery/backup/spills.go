@@ -28,9 +28,6 @@ const SpillFolder = "spills/"
 // from being deleted, so that it can be written again from them.
 const waitForMending = time.Hour
 
-// fewSpills are copied at once. Thousands of tables that are committed seldom have many more, which last only a minute.
-const fewSpills = 1024
-
 // CopyOf returns where a spill's copy is, if one was made.
 func CopyOf(spill lane.Spill) lane.Spill {
 	spill.Object = fmt.Sprintf("%s%s.%x", SpillFolder, path.Base(spill.Object), spill.Range.Offset)
@@ -50,11 +47,10 @@ func (r *Recorder) listCopies(ctx context.Context) (copies []string, _ error) {
 
 // copySpills must succeed before a backup takes the place of older Images. copies were
 // listed before that backup was taken, so one that it does not need is never needed again.
-// Of many spills it leaves those that were written after a generation.
-func (r *Recorder) copySpills(ctx context.Context, im *Image, copies []string, through cluster.Generation) (leftSome bool, _ error) {
+func (r *Recorder) copySpills(ctx context.Context, im *Image, copies []string) error {
 	uncopied, err := im.neededSpills()
 	if err != nil {
-		return false, err
+		return err
 	}
 	var needless []string
 	for _, name := range copies {
@@ -64,23 +60,15 @@ func (r *Recorder) copySpills(ctx context.Context, im *Image, copies []string, t
 		delete(uncopied, name)
 	}
 
-	if all := len(uncopied); all > fewSpills {
-		maps.DeleteFunc(uncopied, func(_ string, spill lane.Spill) bool {
-			written, _ := cluster.GenerationOf(spill.Object)
-			return written > through
-		})
-		leftSome = len(uncopied) < all
-	}
-
 	var copying errgroup.Group
 	copying.SetLimit(maxParallelReads)
 	for _, name := range slices.Sorted(maps.Keys(uncopied)) {
 		copying.Go(func() error { return r.copySpill(ctx, uncopied[name]) })
 	}
 	if err := copying.Wait(); err != nil || len(needless) == 0 {
-		return leftSome, err
+		return err
 	}
-	return leftSome, r.cfg.Store.Delete(ctx, needless...)
+	return r.cfg.Store.Delete(ctx, needless...)
 }
 
 // neededSpills returns those that a backup's tables lack, by the names of their copies.

@@ -29,7 +29,7 @@ const (
 // The backup's Revision is the last that wrote one of its keys. Unlike the catalog's
 // own, that stands still once a catalog takes no more of the cluster's writes.
 func Take(ctx context.Context, cat catalog.Reader) (*Image, error) {
-	im, _, err := takeBackup(ctx, cat, backupOptions{})
+	im, _, err := takeBackup(ctx, cat, false, nil)
 	return im, err
 }
 
@@ -53,20 +53,13 @@ func TakeRemains(ctx context.Context, cat catalog.Reader) (*Image, error) {
 	return im, nil
 }
 
-type backupOptions struct {
-	lean        bool
-	stored      storedValues // are left out
-	promptBytes int          // see addEntries
-}
-
-// takeBackup also returns the revision that it read at.
-func takeBackup(ctx context.Context, cat catalog.Reader, options backupOptions) (*Image, catalog.Revision, error) {
-	stored := options.stored
+// takeBackup also returns the revision that it read at. It leaves out the values that are stored already.
+func takeBackup(ctx context.Context, cat catalog.Reader, lean bool, stored storedValues) (*Image, catalog.Revision, error) {
 	view, err := stored.readRest(ctx, cat, append(slices.Clone(imageRanges), groupstore.LogKeys))
 	if err != nil {
 		return nil, 0, err
 	}
-	im := &Image{Items: slices.Concat(view.Ranges...), TakenMs: nowMs(), lean: options.lean}
+	im := &Image{Items: slices.Concat(view.Ranges...), TakenMs: nowMs(), lean: lean}
 	var damaged []error
 	for _, item := range im.Items {
 		if !stored.has(item) {
@@ -86,7 +79,7 @@ func takeBackup(ctx context.Context, cat catalog.Reader, options backupOptions) 
 	if im.Level < firstWithDrains {
 		im.Items = slices.DeleteFunc(im.Items, func(item catalog.Item) bool { return isDrain(item.Key) })
 	}
-	if err := im.addEntries(ctx, cat, view.Revision, options.promptBytes); err != nil {
+	if err := im.addEntries(ctx, cat, view.Revision); err != nil {
 		return nil, 0, err
 	}
 	for _, item := range im.Items {

@@ -5,9 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
-	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -17,13 +15,6 @@ import (
 // maxWholeBytes bounds the entries of a backup that keep their producers. The others
 // shrink as they are copied, so a backlog is never in memory as it is stored.
 const maxWholeBytes = 32 << 20
-
-const (
-	// maxPromptBytes of entries can be read while the catalog keeps a revision.
-	maxPromptBytes = 128 << 20
-	// Within trimTime a busy band has trimmed the entries that it had.
-	trimTime = 30 * time.Second
-)
 
 // An order is what a backup needs to know of one commit order: a band's, or up to level 3 a lane's.
 type order struct {
@@ -49,9 +40,7 @@ type storedEntry struct {
 //   - Those that the backup's tables lack.
 //   - Each order's newest, which tells where its tables end if their index is lost too.
 //   - Whole, all since an order's checkpoint, which tell of its producers. See chooseWhole.
-//
-// If all take more than promptBytes, and that is not zero, it leaves the first kind to addPutOff.
-func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.Revision, promptBytes int) error {
+func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.Revision) error {
 	orders, err := im.readOrders(ctx, cat, at)
 	if err != nil {
 		return err
@@ -66,65 +55,10 @@ func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.
 		}
 	}
 
-	if promptBytes > 0 {
-		bytes, err := wantedBytes(ctx, cat, at, orders)
-		if err != nil {
-			return err
-		}
-		if bytes > promptBytes {
-			im.putOff = maps.Clone(orders)
-			maps.DeleteFunc(im.putOff, func(_ string, o *order) bool { return o.newest == 0 })
-		}
-	}
-
 	var ranges []catalog.Range
 	for _, key := range slices.Sorted(maps.Keys(orders)) {
-		if o := im.putOff[key]; o != nil {
-			ranges = append(ranges, o.urgent())
-		} else {
-			ranges = append(ranges, orders[key].wanted())
-		}
+		ranges = append(ranges, orders[key].wanted())
 	}
-	return im.addWanted(ctx, cat, at, orders, ranges)
-}
-
-// wantedBytes estimates how much a backup reads of the orders' entries.
-func wantedBytes(ctx context.Context, cat catalog.Reader, at catalog.Revision, orders map[string]*order) (bytes int, _ error) {
-	var firsts []catalog.Range
-	for _, o := range orders {
-		first := o.wanted()
-		first.Limit = 1
-		first.KeysOnly = true
-		firsts = append(firsts, first)
-	}
-	view, err := cat.Read(ctx, at, firsts...)
-	for _, item := range slices.Concat(view.Ranges...) {
-		key, position := placeOf(item.Key)
-		if o := orders[key]; o != nil && position < o.newest {
-			bytes += int(o.newest-position) * o.newestBytes
-		}
-	}
-	return bytes, err
-}
-
-// addPutOff waits until the busy bands have trimmed most of the entries that were put off, and adds the rest.
-// The others are in tables or spills by then. So the backup may be stored only after a newer Image of the keys.
-func (im *Image) addPutOff(ctx context.Context, cat catalog.Reader) error {
-	if err := backoff.Sleep(ctx, trimTime); err != nil {
-		return err
-	}
-	var ranges []catalog.Range
-	for _, key := range slices.Sorted(maps.Keys(im.putOff)) {
-		o := im.putOff[key]
-		rest := catalog.Range{Start: o.wanted().Start, End: o.urgent().Start}
-		if rest.Start < rest.End {
-			ranges = append(ranges, rest)
-		}
-	}
-	return im.addWanted(ctx, cat, catalog.Latest, im.putOff, ranges)
-}
-
-func (im *Image) addWanted(ctx context.Context, cat catalog.Reader, at catalog.Revision, orders map[string]*order, ranges []catalog.Range) error {
 	// chooseWhole only estimates, and an order of which one entry does not fit has no use for the others.
 	room := 2 * maxWholeBytes
 	return readPages(ctx, cat, at, ranges, func(item catalog.Item) error {
@@ -155,7 +89,9 @@ func (im *Image) readOrders(ctx context.Context, cat catalog.Reader, at catalog.
 		return nil, err
 	}
 	// In the middle of an upgrade a catalog has both kinds.
-	unjoined, err := lane.FirstOwnEntry(ctx, cat, at, laneEntryKeys)
+	probe := laneEntryKeys
+	probe.Limit = 1
+	view, err := cat.Read(ctx, at, probe)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +119,7 @@ func (im *Image) readOrders(ctx context.Context, cat catalog.Reader, at catalog.
 		if im.Level >= firstWithClaims {
 			add(id, id.Band().After)
 		}
-		if unjoined != "" {
+		if len(view.Ranges[0]) > 0 {
 			add(id, id.After)
 		}
 	}
@@ -249,14 +185,6 @@ func (o *order) wanted() catalog.Range {
 		after = min(after, o.checkpoint)
 	}
 	return o.after(after)
-}
-
-// urgent returns the end of wanted that cannot be put off. The order has an entry.
-func (o *order) urgent() catalog.Range {
-	if o.whole {
-		return o.after(min(o.checkpoint, o.newest-1))
-	}
-	return o.after(o.newest - 1)
 }
 
 // lacks reports whether an entry has records that are not folded.

@@ -30,13 +30,11 @@ const (
 	owingHint = "owing"
 	// askedHint is written by a node that waits. While it is beyond through, the holder makes no pause.
 	askedHint = "asked"
-	// busyHint is written with each Image that does not move through yet. It too shows progress.
-	busyHint = "busy"
 
 	// keysPatience is how long a node waits for a sign of progress. With it, a group's commit is in the
 	// bucket within a second even if the holder is dead, paused or cut off.
 	keysPatience = 600 * time.Millisecond
-	// entriesPatience is long, since segments have the entries too. While producers wait, it is keysPatience.
+	// entriesPatience is long, since segments have the entries too.
 	entriesPatience = 3 * slowEntriesEvery
 	// askPreferredEvery is how soon a compactor that has nothing to record learns that it should.
 	askPreferredEvery = time.Second
@@ -75,7 +73,6 @@ type holder struct {
 type hints struct {
 	holder         holder
 	holderRevision catalog.Revision
-	busyRevision   catalog.Revision
 	through        catalog.Revision
 	owing          bool // the cursor with that through owes a value
 	asked          bool // somebody waits for more than through
@@ -110,9 +107,6 @@ type turn struct {
 	wantedSince time.Time
 	// awaited is the newest revision that somebody on this node has waited for.
 	awaited catalog.Revision
-	// needed is the newest revision that producers on this node have waited for, since neededSince.
-	needed      catalog.Revision
-	neededSince time.Time
 	// usualWait is how long this node has lately waited for an Image, if that was beyond
 	// patience. lastWait is how long it waited for the last.
 	usualWait, lastWait time.Duration
@@ -140,8 +134,6 @@ func (t *turn) observe(items []catalog.Item) {
 			throughRevision = item.Revision
 		case askedHint:
 			askedRevision = item.Revision
-		case busyHint:
-			next.busyRevision = item.Revision
 		case owingHint:
 			owingRevision = item.Revision
 		}
@@ -157,9 +149,6 @@ func (t *turn) observe(items []catalog.Item) {
 		if old.holder.Node == t.node {
 			t.noteLoss(time.Since(old.taken))
 		}
-	}
-	if next.busyRevision != old.busyRevision {
-		next.advanced = time.Now()
 	}
 	if next.through != old.through {
 		next.advanced = time.Now()
@@ -185,19 +174,12 @@ func (t *turn) noteWait(wait time.Duration) {
 	t.lastWait = wait
 }
 
-// overdueIn returns how much longer the holder may show no progress, after some in a row that made none.
-func (t *turn) overdueIn(stalls int, idle time.Duration) time.Duration {
+// allowance returns how long the holder may show no progress, after some in a row that made none.
+func (t *turn) allowance(stalls int) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	allowance := func(patience time.Duration) time.Duration {
-		doubled := max(patience, usualWaits*t.usualWait) << min(max(stalls-1, 0), maxDoublings)
-		return min(doubled, patience<<maxDoublings)
-	}
-	left := allowance(t.patience) - idle
-	if t.needed > t.hints.through {
-		return min(left, allowance(keysPatience)-min(idle, time.Since(t.neededSince)))
-	}
-	return left
+	doubled := max(t.patience, usualWaits*t.usualWait) << min(max(stalls-1, 0), maxDoublings)
+	return min(doubled, t.patience<<maxDoublings)
 }
 
 // noteLoss is for when another node has taken the turn from this one. The caller holds mu.
@@ -248,17 +230,6 @@ func (t *turn) await(revision catalog.Revision) {
 	if t.isUrgent() {
 		wake.Notify(t.wake)
 	}
-}
-
-// need is await for a revision without which no event can be written.
-func (t *turn) need(revision catalog.Revision) {
-	t.await(revision)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.needed <= t.hints.through && revision > t.hints.through {
-		t.neededSince = time.Now()
-	}
-	t.needed = max(t.needed, revision)
 }
 
 // isUrgent reports whether this node should write an Image at once, or ask the holder to. The caller holds mu.
@@ -327,7 +298,7 @@ func (t *turn) dueIn(preferred bool) (time.Duration, bool) {
 	if h.holderRevision == 0 {
 		return 0, true
 	}
-	overdueIn := t.overdueIn(h.stalls(), min(lag, time.Since(h.taken)))
+	overdueIn := t.allowance(h.stalls()) - min(lag, time.Since(h.taken))
 	if preferred {
 		return min(wait, overdueIn), true
 	}

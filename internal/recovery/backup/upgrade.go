@@ -21,6 +21,5 @@ func CopySpills(ctx context.Context, c *cluster.Cluster, store objstore.Store) e
 	if err != nil {
 		return err
 	}
-	_, err = r.copySpills(ctx, &Image{Items: slices.Concat(view.Ranges...)}, copies, cluster.NoObjects)
-	return err
+	return r.copySpills(ctx, &Image{Items: slices.Concat(view.Ranges...)}, copies)
 }

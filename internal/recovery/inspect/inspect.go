@@ -192,7 +192,7 @@ func (cs Claims) Add(object string, c Claim) {
 func (cs Claims) Against(ctx context.Context, store objstore.Store, folders ...string) (map[string]error, error) {
 	faults, unseen := map[string]error{}, maps.Clone(cs)
 	for _, folder := range folders {
-		for object, err := range ListAll(ctx, store, folder) {
+		for object, err := range store.List(ctx, folder) {
 			if err != nil {
 				return nil, err
 			}

@@ -19,8 +19,8 @@ import (
 // given up. Tarn never reads or deletes anything in it.
 const Folder = "repairs/"
 
-// KeptFolder is followed by the name that a damaged object had.
-const KeptFolder = Folder + "kept/"
+// keptFolder is followed by the name that a damaged object had.
+const keptFolder = Folder + "kept/"
 
 // keep copies what is left of damaged objects to where the sweep does not go.
 func (r *run) keep(ctx context.Context, objects ...string) error {
@@ -30,21 +30,13 @@ func (r *run) keep(ctx context.Context, objects ...string) error {
 			continue
 		}
 		if err == nil {
-			err = r.keepOnce(ctx, KeptFolder+object, data)
+			err = r.store.Put(ctx, keptFolder+object, data)
 		}
 		if err != nil {
 			return fmt.Errorf("keeping a copy of %s: %w", object, err)
 		}
 	}
 	return nil
-}
-
-// keepOnce leaves an earlier copy as it is. The object may have got worse since, or been put back.
-func (r *run) keepOnce(ctx context.Context, name string, data []byte) error {
-	if _, err := r.store.Get(ctx, name, objstore.Whole); !errors.Is(err, objstore.ErrNotFound) {
-		return err
-	}
-	return r.store.Put(ctx, name, data)
 }
 
 // strayMargin is how far apart the generations of one lane's neighbouring segments
@@ -71,11 +63,13 @@ func (r *run) keepStray(ctx context.Context, s stray) error {
 	}
 	from, to := generationOf(s.before, 0)-strayMargin, generationOf(s.after, int64(r.cluster.Generation()))+strayMargin
 	var segments []string
-	for object, err := range cluster.ListSegments(ctx, r.store, cluster.Generation(max(from, 0)), cluster.Generation(to+1)) {
+	for object, err := range r.store.List(ctx, segment.Folder) {
 		if err != nil {
 			return err
 		}
-		segments = append(segments, object.Name)
+		if g, ours := cluster.GenerationOf(object.Name); ours && from <= int64(g) && int64(g) <= to {
+			segments = append(segments, object.Name)
+		}
 	}
 	return each(segments, maxParallelReads, func(object string) error {
 		data, err := r.store.Get(inspect.Steadily(ctx), object, objstore.Whole)
@@ -89,7 +83,7 @@ func (r *run) keepStray(ctx context.Context, s stray) error {
 			}
 		}
 		if len(blocks) > 0 {
-			err = r.store.Put(ctx, fmt.Sprintf("%s%s.lane-%d", KeptFolder, object, s.lane), blocks)
+			err = r.store.Put(ctx, fmt.Sprintf("%s%s.lane-%d", keptFolder, object, s.lane), blocks)
 		}
 		return err
 	})
@@ -136,6 +130,6 @@ func account(done *Report, name string) []byte {
 		fmt.Fprintln(&b, l)
 	}
 	fmt.Fprintf(&b, "\nIt did if %[1]s.applied exists, and did not if %[1]s.void does.\n", name)
-	fmt.Fprintf(&b, "With neither it was interrupted, and may have. What was left of the objects is under %s.\n", KeptFolder)
+	fmt.Fprintf(&b, "With neither it was interrupted, and may have. What was left of the objects is under %s.\n", keptFolder)
 	return []byte(b.String())
 }

@@ -73,9 +73,6 @@ func (a Advancer) Advance(ctx context.Context, b Behind) (_ Advanced, damage, _ 
 }
 
 func (t *tableLook) advance(ctx context.Context, b Behind) (Advanced, error) {
-	if err := t.readErased(ctx); err != nil {
-		return Advanced{}, err
-	}
 	if err := t.readIndex(ctx); err != nil {
 		return Advanced{}, err
 	}
@@ -177,17 +174,16 @@ func (t *tableLook) spacesFor(b Behind) map[index.Band]space {
 	return spaces
 }
 
-// fillGaps writes a chain's gaps from whatever has their rows, and its files without erased ones.
-// It returns the whole chain, and its new holes.
+// fillGaps writes a chain's gaps from whatever has their rows. It returns the whole chain, and its new holes.
 func (t *tableLook) fillGaps(ctx context.Context, b Behind, band index.Band, chain []stretch) (files []*index.Node, holes []backup.Hole, _ error) {
 	if err := t.markRestoredHoles(ctx, chain); err != nil {
 		return nil, nil, err
 	}
 	rewrites, err := gather(chain, func(s stretch) (*rewrite, error) {
-		if !s.isGap() && !t.mayHaveErased(s.node) {
+		if !s.isGap() {
 			return nil, nil
 		}
-		return t.rewriteOnce(ctx, order{s.node, maxLoadedBytes, s.dateMs}, func(bool) ([]*source, error) { return t.sourcesFor(ctx, b, band, s.node) })
+		return t.rewriteOnce(ctx, order{s.node, maxLoadedBytes, s.dateMs}, func(bool) ([]*source, error) { return t.sourcesFor(ctx, b, band) })
 	})
 	if err != nil {
 		return nil, nil, err
@@ -206,14 +202,7 @@ func (t *tableLook) fillGaps(ctx context.Context, b Behind, band index.Band, cha
 }
 
 // sourcesFor returns those of a band, with the root's own history first.
-func (t *tableLook) sourcesFor(ctx context.Context, b Behind, band index.Band, want *index.Node) (sources []*source, _ error) {
-	if want.HasObject() {
-		footer, err := t.findFooter(ctx, want.Object, want.Footer)
-		if err != nil {
-			return nil, err
-		}
-		sources = t.groupsOf(want.Object, footer)
-	}
+func (t *tableLook) sourcesFor(ctx context.Context, b Behind, band index.Band) (sources []*source, _ error) {
 	for _, share := range t.topic.Shares() {
 		if index.BandOf(share.Lane) == band {
 			withEvents := slices.DeleteFunc(slices.Clone(b.Entries[share.Lane]), (*lane.Entry).IsHole)

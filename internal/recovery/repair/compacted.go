@@ -3,8 +3,7 @@ package repair
 // The sources of a compacted file have rows that compaction had dropped, and the index does not
 // say which. A superseded row does no harm: the chain is compacted again. But a deleted key
 // would come back for good if its tombstone has gone meanwhile. The object that had the tombstone
-// left the table after the one that had the row, so it is among the sources too. That
-// would not hold for the objects that a restore keeps, so no tombstone goes while there are any.
+// left the table after the one that had the row, so it is among the sources too.
 
 import (
 	"context"
@@ -54,27 +53,23 @@ func (t *tableLook) findTombstones(ctx context.Context, want *index.Node, source
 		return ok && run.End > wanted.First && run.First < ends[run.Partition]
 	}
 	sources = slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !slices.ContainsFunc(s.runs, matters) })
-	return found, found.addFrom(ctx, sources, func(partition int32, r *row) bool { return r.Value == nil && r.offset < ends[partition] })
-}
-
-// addFrom takes those rows of some sources that delete their keys.
-func (all tombstones) addFrom(ctx context.Context, sources []*source, deletes func(partition int32, r *row) bool) error {
 	for some := range slices.Chunk(sources, maxParallelReads) {
 		loaded, err := loadAll(ctx, some)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		for _, found := range loaded {
-			all.add(found, deletes)
+		for _, all := range loaded {
+			found.add(all, ends)
 		}
 	}
-	return nil
+	return found, nil
 }
 
-func (all tombstones) add(some rows, deletes func(partition int32, r *row) bool) {
+// add takes the tombstones among some rows that lie before ends.
+func (all tombstones) add(some rows, ends offsets) {
 	for partition, of := range some {
-		for i := range of {
-			if r := &of[i]; r.Key != nil && deletes(partition, r) {
+		for _, r := range of {
+			if r.Value == nil && r.Key != nil && r.offset < ends[partition] {
 				key := partitionKey{partition, string(r.Key)}
 				all[key] = max(all[key], r.offset)
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -129,7 +128,7 @@ func (l *laneLook) planSpills(ctx context.Context) (found int, _ error) {
 			l.mended(spill.Object, "dropped a spill whose events are all in their tables")
 		case !l.afterTables:
 			l.run.mu.Lock()
-			l.neededSpills[l.id] = append(l.neededSpills[l.id], spill.Object)
+			l.neededSpills[spill.Object] = l.id
 			l.run.mu.Unlock()
 		case !l.DryRun: // in which the tables' own findings say what would happen
 			l.unmended("%s is damaged, and has entries that a table of %s still lacks", spill.Object, l.tenants())
@@ -199,15 +198,13 @@ func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
 		return 1, nil
 	}
 	l.giveUp(object)
-	return 1, l.mend.HoldHot(l.memory.nextID, object)
+	return 1, l.mend.HoldHot(l.memory.nextID)
 }
 
 // damagedHot returns the object that an error of VerifyHot is about.
 func damagedHot(c *lane.Checkpoint, damage error) string {
-	// One name may be the beginning of another.
-	words := strings.Fields(strings.ReplaceAll(damage.Error(), ":", " "))
 	for _, carried := range c.Carried {
-		if slices.Contains(words, carried.Object) {
+		if strings.Contains(damage.Error(), carried.Object) {
 			return carried.Object
 		}
 	}

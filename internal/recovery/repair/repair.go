@@ -106,7 +106,6 @@ type run struct {
 	log            lane.Log
 	entrySearch    *catalog.Fresh[[]catalog.Item]
 	earlierEntries *catalog.Fresh[map[lane.ID][]*lane.Entry]
-	ledger         ledgerCopy
 	lossCause      hole.Cause // of the holes that it makes
 	uploader       *readback.Checker
 	held           *semaphore.Weighted // bytes of the table files that are being checked
@@ -120,8 +119,8 @@ type run struct {
 
 	mu     sync.Mutex
 	report Report
-	// neededSpills are the damaged ones that a table lacked, by lane. The lanes of a band share those objects.
-	neededSpills map[lane.ID][]string
+	// neededSpills are the damaged ones that a table lacked, with their lanes.
+	neededSpills map[string]lane.ID
 }
 
 // Run repairs a cluster. An error means that it could not finish, and should be
@@ -152,11 +151,10 @@ func newRun(cfg Config) *run {
 	store := inspect.Store{Store: bounded{cfg.Store, semaphore.NewWeighted(maxRequests)}}
 	r := &run{
 		Config: cfg, store: store, index: index.NewReader(store, indexCacheBytes), snapshots: snapshot.NewReader(store, cfg.Bucket),
-		held: semaphore.NewWeighted(maxHeldBytes), rewriting: semaphore.NewWeighted(maxLoadedBytes), neededSpills: map[lane.ID][]string{},
+		held: semaphore.NewWeighted(maxHeldBytes), rewriting: semaphore.NewWeighted(maxLoadedBytes), neededSpills: map[string]lane.ID{},
 	}
 	r.lossCause = hole.LostObject
 	r.catchingUp = semaphore.NewWeighted(1)
-	r.ledger.turn = semaphore.NewWeighted(1)
 	r.earlierEntries = catalog.NewFresh(r.readEarlierEntries)
 	r.uploader = readback.New("repair", store, cfg.Logger, nil)
 	r.entrySearch = catalog.NewFresh(func(ctx context.Context) ([]catalog.Item, error) {
@@ -219,10 +217,11 @@ func (r *run) run(ctx context.Context) error {
 
 	// A damaged spill can go once its tables have its events. If nothing is known
 	// of those, it was damaged after the tables were looked at.
-	lanes = slices.Sorted(maps.Keys(r.neededSpills))
+	lanes = slices.Compact(slices.Sorted(maps.Values(r.neededSpills)))
 	topics = slices.DeleteFunc(slices.Clone(topics), func(t *topic.Topic) bool {
-		for _, share := range t.Shares() {
-			if slices.ContainsFunc(r.neededSpills[share.Lane], func(object string) bool { return !r.report.mentions(object) }) {
+		for object, id := range r.neededSpills {
+			inLane := slices.ContainsFunc(t.Shares(), func(s topic.Share) bool { return s.Lane == id })
+			if inLane && !r.report.mentions(object) {
 				return false
 			}
 		}
@@ -261,7 +260,7 @@ func (r *run) readTopics(ctx context.Context) (*topic.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return topic.NewSetWithDeleted(view.Ranges[0])
+	return topic.NewSet(view.Ranges[0])
 }
 
 func (r *run) chooseTopics(ctx context.Context) ([]*topic.Topic, error) {

@@ -18,7 +18,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
 
@@ -106,7 +105,6 @@ type assembly struct {
 	options    tablefile.Options
 	sources    map[int32][]*source // by partition, the most trusted first
 	tombstones tombstones
-	erased     erasure.Set
 
 	loaded      *simplelru.LRU[*source, rows]
 	loadedBytes int
@@ -135,7 +133,7 @@ type sourceFinder func(thorough bool) ([]*source, error)
 // rewriteOnce returns the rewrite that an earlier attempt made of an order, or makes it.
 func (t *tableLook) rewriteOnce(ctx context.Context, o order, sources sourceFinder) (*rewrite, error) {
 	want := o.want
-	key := fmt.Sprint(want.Object, want.Runs, t.erased.all.Count())
+	key := fmt.Sprint(want.Object, want.Runs)
 	t.memory.mu.Lock()
 	known := t.memory.rewrites[key]
 	t.memory.mu.Unlock()
@@ -187,10 +185,6 @@ func (t *tableLook) assemble(ctx context.Context, want *index.Node, room int, so
 		if a.tombstones, err = t.findTombstones(ctx, want, all); err != nil {
 			return nil, err
 		}
-		if err := t.addErasedKeys(ctx, a.tombstones, want, all); err != nil {
-			return nil, err
-		}
-		a.erased = t.erased.all
 		for _, run := range want.Runs {
 			if err := a.addRun(ctx, run); err != nil {
 				return nil, err
@@ -294,9 +288,6 @@ func (a *assembly) addRow(partition int32, r *row) error {
 	w, err := a.writer()
 	if err != nil {
 		return err
-	}
-	if a.erased.Has(partition, r.offset) {
-		return w.AddHole(partition, r.offset, r.offset+1, hole.Erased)
 	}
 	if a.tombstones.deletes(partition, r) {
 		return w.AddHole(partition, r.offset, r.offset+1, hole.Compacted)

@@ -7,11 +7,9 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	ledger "github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -20,7 +18,7 @@ import (
 type sharedSet struct {
 	name     string
 	keys     catalog.Range
-	sentinel string // one of keys, or empty if nodes read them at each use
+	sentinel string
 }
 
 var sharedSets = []sharedSet{
@@ -28,11 +26,9 @@ var sharedSets = []sharedSet{
 	{"schemas", schema.Keys, schema.SentinelKey},
 	{"users and ACLs", access.Keys, access.SentinelKey},
 	{"quotas", catalog.Key(quota.Key), quota.Key},
-	{"checkpoints", catalog.Prefix(lane.CheckpointPrefix), ""},
-	{"the ledger of transactions", ledger.Keys, ""},
 }
 
-// mendSharedKeys puts back the values of topics, schemas, users, ACLs, quotas, checkpoints and the ledger that fail their checksums.
+// mendSharedKeys puts back the values of topics, schemas, users, ACLs and quotas that fail their checksums.
 func (r *run) mendSharedKeys(ctx context.Context) error {
 	for _, set := range sharedSets {
 		look := func(ctx context.Context, a *attempt) error { return r.lookAtSet(ctx, a, set) }
@@ -44,13 +40,9 @@ func (r *run) mendSharedKeys(ctx context.Context) error {
 }
 
 func (r *run) lookAtSet(ctx context.Context, a *attempt, set sharedSet) error {
-	view, err := r.catalog.Read(ctx, catalog.Latest, set.keys)
+	view, err := r.catalog.Read(ctx, catalog.Latest, set.keys, catalog.Key(set.sentinel))
 	if err != nil {
 		return err
-	}
-	var sentinel catalog.Item
-	if i := slices.IndexFunc(view.Ranges[0], func(item catalog.Item) bool { return item.Key == set.sentinel }); i >= 0 {
-		sentinel = view.Ranges[0][i]
 	}
 	damaged := slices.DeleteFunc(view.Ranges[0], func(item catalog.Item) bool {
 		return item.Key == topic.GuardKey || envelope.Verify(item.Value) == nil
@@ -63,13 +55,12 @@ func (r *run) lookAtSet(ctx context.Context, a *attempt, set sharedSet) error {
 		return err
 	}
 
-	var txn catalog.Txn
+	sentinel := view.First(1)
+	txn := catalog.Txn{If: []catalog.Cond{catalog.Unchanged(set.sentinel, sentinel.Revision)}}
 	mends := 0
 	for _, item := range damaged {
 		// Only the very revision will do. An older value may lack partitions, or a denial.
-		i := slices.IndexFunc(past, func(p catalog.Item) bool {
-			return p.Key == item.Key && (p.Revision == item.Revision || ledger.WrittenOnce(p.Key))
-		})
+		i := slices.IndexFunc(past, func(p catalog.Item) bool { return p.Key == item.Key && p.Revision == item.Revision })
 		switch {
 		case i < 0:
 			a.unmended("catalog key %s is damaged, and no backup has its value; see docs/operate/recovery.md", item.Key)
@@ -85,11 +76,8 @@ func (r *run) lookAtSet(ctx context.Context, a *attempt, set sharedSet) error {
 		mends++
 		a.mended(item.Key, "put back the value that a backup has for the same revision")
 	}
-	if set.sentinel != "" {
-		txn.If = append(txn.If, catalog.Unchanged(set.sentinel, sentinel.Revision))
-		txn.Then = append(txn.Then, catalog.Put(set.sentinel, sentinel.Value))
-	}
 	if mends > 0 {
+		txn.Then = append(txn.Then, catalog.Put(set.sentinel, sentinel.Value))
 		a.commit = func(ctx context.Context) error { return r.send(ctx, cluster.NoObjects, txn) }
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -81,31 +80,6 @@ func TestDamagedQuotasArePutBack(t *testing.T) {
 		quotas := must(quota.Open(s.ctx, must(cluster.Join(s.ctx, cfg.Catalog, s.Store)), slog.New(slog.DiscardHandler)))
 		if rates := quotas.Current().Rates(entity); rates[quota.Produce] != 1000 {
 			t.Errorf("the rates are %v after:\n%s", rates, report.Summary())
-		}
-	})
-}
-
-func TestADamagedCheckpointKeyIsPutBackAndItsBandIsTrimmedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		s.grow(2)
-		before := s.Checkpoint(0)
-		_, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
-		must(0, err)
-		view := must(s.Catalog.Read(s.ctx, catalog.Latest, lane.Band(0).Checkpoints()))
-
-		cfg := s.config()
-		cfg.Catalog = rottenCatalog{s.Catalog, []string{view.First(0).Key}, view.Revision}
-		if report := must(repair.Run(s.ctx, cfg)); len(report.Mended) != 1 || len(report.Unmended) > 0 {
-			t.Errorf("the report is %+v", report)
-		}
-		after, err := lane.Log{Catalog: cfg.Catalog}.ReadCheckpoint(s.ctx, 0)
-		if err != nil || after.Hot != before.Hot {
-			t.Fatalf("the checkpoint is %+v, with %v", after, err)
-		}
-		s.grow(1)
-		if s.Checkpoint(0).Position <= before.Position {
-			t.Error("the band has no later checkpoint")
 		}
 	})
 }

@@ -228,7 +228,6 @@ func (r *run) groupsOf(object string, footer *tablefile.Footer) (sources []*sour
 	}
 	for i, group := range footer.Groups {
 		s := &source{object: object, runs: index.FileNode(object, tablefile.Info{Runs: group.Runs}).Runs}
-		s.draft = slices.ContainsFunc(group.Runs, hasUndecided)
 		load := func(ctx context.Context, ranges []tablefile.Range) (rows, error) {
 			data, err := objstore.GetAll(ctx, r.store, object, ranges)
 			if err != nil {
@@ -266,13 +265,9 @@ func (t *tableLook) blocksOf(share topic.Share, entries []*lane.Entry) (sources 
 		}
 		s.load = func(ctx context.Context) (rows, error) {
 			all := rows{}
-			err := t.readBlock(ctx, share, e, func(partition int32, offset record.Offset, rec *record.Record) {
+			return all, t.readBlock(ctx, share, e, func(partition int32, offset record.Offset, rec *record.Record) {
 				all.add(partition, offset, e.TimeMs, rec)
 			})
-			if err != nil {
-				return nil, err
-			}
-			return all, t.dropUncommitted(ctx, share, e, all)
 		}
 		sources = append(sources, s)
 	}

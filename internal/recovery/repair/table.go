@@ -86,7 +86,6 @@ type tableLook struct {
 	topic  *topic.Topic
 	table  *index.Table
 
-	erased     erased
 	starts     index.Offsets
 	chains     map[index.Band][]stretch
 	indexSound bool
@@ -169,9 +168,6 @@ func (t *tableLook) look(ctx context.Context, of *topic.Topic) error {
 	if usable, err := t.decodeKeys(ctx, items); err != nil || !usable {
 		return err
 	}
-	if err := t.readErased(ctx); err != nil {
-		return err
-	}
 	plans := []func(context.Context) error{t.completeTails, t.planTable, t.planTails, t.planProposals}
 	if t.onlyIndexes {
 		plans = []func(context.Context) error{t.planIndex}
@@ -204,7 +200,7 @@ func (t *tableLook) isCurrent(ctx context.Context) bool {
 	if err != nil || view.First(0).Revision != t.table.Root.Revision {
 		return false
 	}
-	topics, err := topic.NewSetWithDeleted(view.Ranges[1])
+	topics, err := topic.NewSet(view.Ranges[1])
 	return err == nil && topics.ByID(t.topic.ID) != nil
 }
 
@@ -218,7 +214,7 @@ func (t *tableLook) read(ctx context.Context, of *topic.Topic) ([]catalog.Item, 
 		if err != nil {
 			return nil, err
 		}
-		if t.topics, err = topic.NewSetWithDeleted(view.Ranges[len(more)]); err != nil {
+		if t.topics, err = topic.NewSet(view.Ranges[len(more)]); err != nil {
 			return nil, err
 		}
 		t.topic = t.topics.ByID(of.ID)

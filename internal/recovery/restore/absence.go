@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"iter"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
-	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -31,7 +29,7 @@ type rememberingStore struct {
 	objstore.Store
 
 	mu      sync.Mutex
-	listed  map[string]map[string]int64 // sizes, by folder and name
+	listed  map[string]int64 // sizes
 	answers answers
 }
 
@@ -68,7 +66,7 @@ func (a answers) contradiction(earlier answers) (object string, found bool) {
 }
 
 func newRememberingStore(store objstore.Store) *rememberingStore {
-	return &rememberingStore{Store: store, listed: map[string]map[string]int64{}, answers: answers{}}
+	return &rememberingStore{Store: store, listed: map[string]int64{}, answers: answers{}}
 }
 
 func isDenial(err error) bool {
@@ -96,7 +94,7 @@ func (s *rememberingStore) Get(ctx context.Context, name string, r objstore.Rang
 // List implements objstore.Store.
 func (s *rememberingStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
 	return func(yield func(objstore.Object, error) bool) {
-		all, err := sizesIn(inspect.ListAll(ctx, s.Store, prefix))
+		all, err := sizes(ctx, s.Store, prefix)
 		if err == nil {
 			err = s.addUnlisted(ctx, prefix, all)
 		}
@@ -115,7 +113,19 @@ func (s *rememberingStore) List(ctx context.Context, prefix string) iter.Seq2[ob
 // addUnlisted remembers a listing, and adds to it what earlier ones had. The old
 // cluster may have deleted some of that, so each object is asked for by name.
 func (s *rememberingStore) addUnlisted(ctx context.Context, prefix string, listing map[string]int64) error {
-	unlisted := s.remember(prefix, listing)
+	s.mu.Lock()
+	for name, size := range listing {
+		if slices.ContainsFunc(tailFolders, func(folder string) bool { return strings.HasPrefix(name, folder) }) {
+			s.listed[name] = size
+		}
+	}
+	unlisted := maps.Clone(s.listed)
+	s.mu.Unlock()
+	maps.DeleteFunc(unlisted, func(name string, _ int64) bool {
+		_, listed := listing[name]
+		return listed || !strings.HasPrefix(name, prefix)
+	})
+
 	var adding sync.Mutex
 	var probes errgroup.Group
 	probes.SetLimit(maxParallel)
@@ -132,34 +142,6 @@ func (s *rememberingStore) addUnlisted(ctx context.Context, prefix string, listi
 		})
 	}
 	return probes.Wait()
-}
-
-// remember returns what earlier listings had under a prefix, and this one lacks.
-func (s *rememberingStore) remember(prefix string, listing map[string]int64) map[string]int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	unlisted := map[string]int64{}
-	for folder, sizes := range s.listed {
-		if !strings.HasPrefix(folder, prefix) && !strings.HasPrefix(prefix, folder) {
-			continue
-		}
-		for name, size := range sizes {
-			if _, listed := listing[name]; !listed && strings.HasPrefix(name, prefix) {
-				unlisted[name] = size
-			}
-		}
-	}
-	for name, size := range listing {
-		if !slices.ContainsFunc(tailFolders, func(folder string) bool { return strings.HasPrefix(name, folder) }) {
-			continue
-		}
-		folder, _ := path.Split(name)
-		if s.listed[folder] == nil {
-			s.listed[folder] = map[string]int64{}
-		}
-		s.listed[folder][name] = size
-	}
-	return unlisted
 }
 
 // look lists tailFolders, so that a later listing need not be believed by itself.

@@ -33,7 +33,6 @@ func (b *builder) account() string {
 	b.sayLostEvents(p)
 	b.sayLostChanges(p)
 	b.sayProducers(p)
-	b.sayTransactions(p)
 	b.sayKept(p)
 	p.say("\nTo accept this, and let the cluster take writes:\n  tarn restore --accept %s", id.Restore)
 	return p.String()
@@ -52,9 +51,6 @@ func (b *builder) sayEnds(p *page) {
 			folded += end
 		}
 		p.say("  %s: %d events in its table, and %d more in its tail", t.Name, folded, t.tail)
-		if t.Deleted != nil {
-			p.say("    it is deleted; \"tarn topic undelete\" brings it back")
-		}
 		if t.revived == t.Partitions {
 			p.say("    only its table files told of it, and not of its name or settings; delete it if it had been deleted")
 		} else if t.revived > 0 {
@@ -128,7 +124,7 @@ func (b *builder) sayDamage(p *page) {
 
 // lacksImages reports whether confirmed changes may be in none of the images that were used.
 func (b *builder) lacksImages() bool {
-	return b.mayLackImages() || b.ledgerIsBehind || b.anyTable(func(t *table) bool { return t.advanced })
+	return b.mayLackImages() || b.anyTable(func(t *table) bool { return t.advanced })
 }
 
 func (b *builder) anyTable(is func(*table) bool) bool {

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -64,32 +62,11 @@ func (b *builder) isBehind(t *table) bool {
 	return false
 }
 
-// erasedSinceImages returns the topics whose restored roots and entries may lead to events that have been erased since.
-// Advancing their tables leaves those out.
-func (b *builder) erasedSinceImages(ctx context.Context) (map[topic.ID]bool, error) {
-	erased := map[topic.ID]bool{}
-	if !b.mayLackImages() {
-		return erased, nil
-	}
-	return erased, erasure.EachOrder(ctx, b.store, erasure.OpenFolder, nil, func(o erasure.Order) error {
-		hidden := slices.ContainsFunc(b.Root.In(catalog.Key(o.Key())), func(item catalog.Item) bool {
-			r, err := erasure.DecodeRecord(item)
-			return err == nil && r.Stage.IsHidden()
-		})
-		erased[o.TopicID] = erased[o.TopicID] || o.Events > 0 && !hidden
-		return nil
-	})
-}
-
 func (b *builder) advanceTables(ctx context.Context) error {
 	var behind []*table
 	objects := map[topic.ID]map[string]int64{}
-	erased, err := b.erasedSinceImages(ctx)
-	if err != nil {
-		return err
-	}
 	for id, t := range b.tables {
-		if len(t.filed) > 0 && b.isBehind(t) || erased[id] {
+		if len(t.filed) > 0 && b.isBehind(t) {
 			behind = append(behind, t)
 			objects[id] = map[string]int64{}
 		}

@@ -23,7 +23,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -77,8 +76,6 @@ type builder struct {
 	salvage                 salvage
 	firstSchema, lastSchema schema.ID // the ids that are skipped
 	groups                  []group
-	ledger                  txn.Restored
-	ledgerIsBehind          bool // only the tickets of events show that images are missing
 }
 
 type table struct {
@@ -121,7 +118,7 @@ func build(ctx context.Context, cfg Config, store objstore.Store, epoch cluster.
 		// What the bucket has beyond that.
 		b.readStrayFiles, b.noteFarFiles, b.revive, b.noteFiledEnds, b.readStrayStarts, b.readStrayBlocks,
 		// The result.
-		b.advanceTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.stageBands, b.limitStarts, b.carryGroups, b.finishLedger,
+		b.advanceTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.stageBands, b.limitStarts, b.carryGroups,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err

@@ -14,18 +14,13 @@ import (
 // Nobody can have seen more than that, so only damage leaves an offset to skip.
 func (b *builder) readClaims(ctx context.Context, anchor *claims.Anchor) error {
 	if anchor == nil {
-		return b.judgeLogBuckets(ctx)
+		return nil
 	}
 	found, err := claims.Follow(ctx, b.store, *anchor)
 	if err != nil {
 		return err
 	}
 	for band, sequel := range found.Bands {
-		// Unless later claims are lost, the rest of the sequel is of the same term.
-		if cut := slices.IndexFunc(sequel.Entries, b.wasCut); cut >= 0 && !sequel.Lost {
-			sequel.Entries = sequel.Entries[:cut]
-			sequel.Stranded = nil
-		}
 		b.adopt(b.newest[band], anchor.Heads[band], sequel.Entries)
 		for _, e := range sequel.Stranded {
 			b.strand(e, sequel.Lost)
@@ -36,24 +31,7 @@ func (b *builder) readClaims(ctx context.Context, anchor *claims.Anchor) error {
 		b.uncounted++
 		b.lacksClaims = true
 	}
-	return b.judgeLogBuckets(ctx)
-}
-
-// wasCut reports whether a checkpoint has passed a claim's position without its events.
-// Then an opener took that position, though no later claim proves it.
-func (b *builder) wasCut(claim *lane.BandEntry) bool {
-	for _, id := range claim.Band.Lanes() {
-		l := b.lanes[id]
-		if l == nil || claim.Filled(id) == 0 || claim.Position > l.producers.checkpoint.Position {
-			continue
-		}
-		for slot, end := range claim.Ends(id) {
-			if end > l.producers.checkpoint.Ends[slot] {
-				return true
-			}
-		}
-	}
-	return false
+	return nil
 }
 
 // replaceLostImages takes the entries between two anchors from their claims. The sweep may have had the proof

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -117,30 +116,6 @@ func TestNoImageOfEntriesPassesThoseThatWereTrimmedBeforeTheKeysAreRecorded(t *t
 	w.wantAllBack(before)
 }
 
-// No later claim proves the opener that cut it. Only a checkpoint has passed that.
-func TestAClaimThatIsKnownToHaveBeenCutIsNotAdopted(t *testing.T) {
-	w := newWorld(t)
-	w.Produce(w.a, w.b)
-	w.record()
-	w.Upload(w.a, w.b)
-	w.Upload(w.a)
-	w.commitEntries(lane.Band(0).Opener(w.newest(0), 1, w.newest(0).TimeMs))
-	before, images := w.consume(), w.Store.Objects(backup.Folder)
-	w.Checkpoint(0)
-	w.record()
-	for _, image := range w.Store.Objects(backup.Folder) {
-		if !slices.Contains(images, image) && !strings.HasSuffix(image.Name, ".transcript") {
-			w.Must(w.Store.Delete(w.ctx, image.Name)) // images of entries come seconds later
-		}
-	}
-
-	account := w.restore()
-	if strings.Contains(account, "producers") || strings.Contains(account, "skipped") {
-		t.Error(account)
-	}
-	w.wantAllBack(before)
-}
-
 // The band's first entries are in no image by then.
 func TestALaneWhoseFirstEventsComeLongAfterItsBandsKeepsItsProducers(t *testing.T) {
 	w := newWorld(t)
@@ -207,39 +182,5 @@ func loseAnEventOfOneTopic(t *testing.T, from level.Level, busy time.Duration) {
 	// A stale state would call this out of order for ever.
 	if next := send(clicks, 7, 2); next.Err != nil && !errors.Is(next.Err, lane.ErrUnknownProducer) {
 		t.Errorf("level %d: the batch after the lost one got %v", from, next.Err)
-	}
-}
-
-// A restore follows no claim from before a backup's anchor, and the backup has no producers from before its checkpoints.
-func TestABackupFollowsTheImageOfItsEntriesButDoesNotDependOnIt(t *testing.T) {
-	w := newWorld(t)
-	w.record()
-	count := func(suffix string) int {
-		isOther := func(o objstore.Object) bool { return !strings.HasSuffix(o.Name, suffix) }
-		return len(slices.DeleteFunc(w.Store.Objects(backup.Folder), isOther))
-	}
-	store := objstore.NewFaulty(w.Store, 1)
-	recorder := backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: store, Cluster: w.Cluster, Logger: quiet})
-
-	w.Produce(w.a, w.b)
-	images := count(".entries")
-	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-		if call.Op == objstore.OpPut && strings.HasSuffix(call.Name, ".backup") && count(".entries") == images {
-			t.Error("the backup came first")
-		}
-		return do()
-	})
-	w.Must(recorder.BackUp(w.ctx))
-
-	w.Produce(w.a, w.b)
-	backups := count(".backup")
-	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-		if strings.HasSuffix(call.Name, ".entries") {
-			return objstore.ErrInjected
-		}
-		return do()
-	})
-	if err := recorder.BackUp(w.ctx); err == nil || count(".backup") == backups {
-		t.Errorf("without images of entries, %d backups became %d, and the error is %v", backups, count(".backup"), err)
 	}
 }

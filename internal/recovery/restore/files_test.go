@@ -334,7 +334,6 @@ func TestATopicThatWasJustDeletedIsNotMadeAgain(t *testing.T) {
 	w.fold(brief)
 	w.record()
 	w.Must(w.Topics.Delete(w.ctx, brief.ID))
-	w.Must(w.Topics.Purge(w.ctx, brief.ID))
 	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(index.RootKey(brief.ID)))}})) // as the sweep does
 	w.record()
 	if account := w.restore(); w.Topics.Current().ByID(brief.ID) != nil {

@@ -19,7 +19,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
 	"slices"
 	"strings"
@@ -65,8 +64,6 @@ type Config struct {
 	// Quiet is how long the bucket must show no sign of a working catalog, and how long
 	// an object must be missing or damaged before the restore does without it.
 	Quiet time.Duration
-	// OtherLogBuckets allows the Store's log buckets to take the place of the cluster's.
-	OtherLogBuckets bool
 
 	Logger *slog.Logger
 
@@ -108,7 +105,7 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 		return "", err
 	}
 	// Step 1 cannot be taken back, so first make sure that step 2 is possible.
-	if _, err := find(ctx, cfg, store, claim, slices.Concat(cfg.Backups, remains)); err != nil {
+	if _, err := find(ctx, store, claim, slices.Concat(cfg.Backups, remains)); err != nil {
 		return "", err
 	}
 	if err := awaitQuiet(ctx, cfg, claim); err != nil {
@@ -175,7 +172,7 @@ func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, cl
 	known := map[string]bool{}
 	isNews := func(loss string) bool { return !known[loss] }
 	for builds := 1; ; builds++ {
-		found, err := find(ctx, cfg, store, claim, cfg.Backups)
+		found, err := find(ctx, store, claim, cfg.Backups)
 		if err != nil {
 			return nil, err
 		}
@@ -211,7 +208,7 @@ func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, cl
 }
 
 // find returns what there is to restore from.
-func find(ctx context.Context, cfg Config, store objstore.Store, claim cluster.Claim, given []*backup.Image) (backup.Found, error) {
+func find(ctx context.Context, store objstore.Store, claim cluster.Claim, given []*backup.Image) (backup.Found, error) {
 	found, err := backup.Find(ctx, store, claim.ID, given...)
 	if err != nil {
 		return found, err
@@ -223,10 +220,7 @@ func find(ctx context.Context, cfg Config, store objstore.Store, claim cluster.C
 	if len(identity) == 0 {
 		return found, fmt.Errorf("%w: the newest image has no %s", envelope.ErrCorrupt, cluster.IdentityKey)
 	}
-	if _, err := cluster.DecodeLevel(identity[0]); err != nil {
-		return found, err
-	}
-	_, err = checkLogBuckets(ctx, cfg, found)
+	_, err = cluster.DecodeLevel(identity[0])
 	return found, err
 }
 
@@ -351,12 +345,8 @@ func awaitQuiet(ctx context.Context, cfg Config, examined cluster.Claim) error {
 
 // sizes lists a folder.
 func sizes(ctx context.Context, store objstore.Store, folder string) (map[string]int64, error) {
-	return sizesIn(store.List(ctx, folder))
-}
-
-func sizesIn(listing iter.Seq2[objstore.Object, error]) (map[string]int64, error) {
 	all := map[string]int64{}
-	for object, err := range listing {
+	for object, err := range store.List(ctx, folder) {
 		if err != nil {
 			return nil, err
 		}

@@ -137,7 +137,7 @@ func (b *builder) plannedTopics(ctx context.Context) (*topic.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return topic.NewSetWithDeleted(view.Ranges[0])
+	return topic.NewSet(view.Ranges[0])
 }
 
 // countSplit counts the files whose partitions t has in more than one band.

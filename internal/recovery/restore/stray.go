@@ -276,10 +276,9 @@ func (b *builder) straySegments() (strays []*straySegment) {
 		}
 	}
 	// A name ends with a counter that has no leading zeros.
-	writer := func(name string) string { return name[:strings.LastIndexByte(name, '-')] }
-	slices.SortFunc(strays, func(a, b *straySegment) int {
-		x, y := path.Base(a.name), path.Base(b.name)
-		return cmp.Or(cmp.Compare(writer(x), writer(y)), cmp.Compare(len(x), len(y)), cmp.Compare(x, y))
+	writer := func(s *straySegment) string { return s.name[:strings.LastIndexByte(s.name, '-')] }
+	slices.SortFunc(strays, func(x, y *straySegment) int {
+		return cmp.Or(cmp.Compare(writer(x), writer(y)), cmp.Compare(len(x.name), len(y.name)), cmp.Compare(x.name, y.name))
 	})
 	return strays
 }

@@ -28,7 +28,6 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -250,11 +249,6 @@ func (s *Scrubber) advance(ctx context.Context, b *band, j job) error {
 	if p.At == nil {
 		p.Began = s.cfg.Cluster.Generation()
 	}
-	if j == quickPass && p.At == nil {
-		if sound, err := s.checkAllLanes(ctx, b); sound || err != nil {
-			return err
-		}
-	}
 	find, name := s.nextQuick, "quick"
 	if j == filesPass {
 		find, name = s.nextFile, "files"
@@ -271,21 +265,6 @@ func (s *Scrubber) advance(ctx context.Context, b *band, j job) error {
 	p.At = next
 	b.changed = true
 	return nil
-}
-
-// checkAllLanes takes a quick pass past the band's lanes if all are sound. Otherwise they must be judged one by one.
-func (s *Scrubber) checkAllLanes(ctx context.Context, b *band) (sound bool, _ error) {
-	first, last := b.id.FirstLane(), b.id.FirstLane()+lane.BandLanes-1
-	err := s.verifyLanes(ctx, first, last)
-	if inspect.Unreachable(err) {
-		return false, err
-	}
-	if err == nil {
-		s.checked.WithLabelValues(string(laneKind)).Add(float64(len(lanesInUse(s.cfg.Topics.Current(), first, last))))
-		b.Quick.At = &cursor{unit: unit{Kind: laneKind, Lane: last}}
-		b.changed = true
-	}
-	return err == nil, nil
 }
 
 // recheck checks one of a band's findings again, so that a repair clears it.

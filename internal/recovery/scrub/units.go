@@ -27,10 +27,6 @@ const (
 	// maxTailEntries bounds the unfolded blocks that a lane's check reads. They
 	// are the oldest, which are the next to be needed.
 	maxTailEntries = 4096
-	// pageEntries of each lane are in memory at once.
-	pageEntries = 256
-	// maxJointBytes bounds one read of several blocks.
-	maxJointBytes = 4 << 20
 	// indexCacheBytes lets the check of a table read the head of its index once.
 	indexCacheBytes = 8 << 20
 	// decodeBytes is what checking a file takes besides the file.
@@ -144,140 +140,52 @@ func (s *Scrubber) judge(ctx context.Context, band index.Band, u unit) (damage, 
 func (s *Scrubber) verify(ctx context.Context, band index.Band, u unit) error {
 	switch u.Kind {
 	case laneKind:
-		return s.verifyLanes(ctx, u.Lane, u.Lane)
+		return s.verifyLane(ctx, u.Lane)
 	case tableKind:
 		return s.verifyTable(ctx, u.Topic)
 	}
 	return s.verifyFile(ctx, band, u)
 }
 
-// verifyLanes checks some of one band's. They share its entries, and each entry's segment.
-func (s *Scrubber) verifyLanes(ctx context.Context, first, last lane.ID) error {
+func (s *Scrubber) verifyLane(ctx context.Context, id lane.ID) error {
 	if err := s.cfg.Topics.Sync(ctx); err != nil {
 		return inspect.UnreachableError{Err: err}
 	}
 	topics := s.cfg.Topics.Current()
-	ids := lanesInUse(topics, first, last)
-	if len(ids) == 0 {
+	tenants := topics.Tenants(id)
+	if len(tenants) == 0 {
 		return nil
 	}
 	log := lane.Log{Catalog: s.catalog, Store: s.store}
-	newest, err := verifyHistories(ctx, log, ids)
-	if err != nil || newest == nil {
-		return err
-	}
-
-	folded, err := index.ReadBandFolded(ctx, s.catalog, topics, first.Band())
+	checkpoint, entries, err := log.Read(ctx, id)
 	if err != nil {
 		return err
 	}
-	var queries []lane.Query
-	for _, id := range ids {
-		queries = append(queries, lane.Query{Lane: id, Folded: folded[id.InBand()], Limit: pageEntries, Until: newest.Position})
+	if err := inspect.History(ctx, log, id, checkpoint, entries); err != nil {
+		return err
 	}
-	for range maxTailEntries / pageEntries {
-		tails, err := log.Tails(ctx, catalog.Latest, queries...)
+
+	folded, err := index.ReadFolded(ctx, s.catalog, topics, id)
+	if err != nil {
+		return err
+	}
+	tails, err := log.Tails(ctx, catalog.Latest, lane.Query{Lane: id, Folded: folded, Limit: maxTailEntries})
+	if err != nil {
+		return err
+	}
+	for _, e := range tails[0].Entries {
+		waiting := slices.DeleteFunc(slices.Clone(tenants), func(t topic.Tenant) bool {
+			return e.Filled()&t.Slots() == 0 || e.Position <= folded[t.FirstSlot]
+		})
+		if len(waiting) == 0 || e.IsHole() {
+			continue
+		}
+		data, err := s.store.Get(ctx, e.Block.Segment, inspect.BlockRange(e))
 		if err != nil {
 			return err
 		}
-		if err := s.verifyTails(ctx, topics, folded, tails); err != nil {
-			return err
-		}
-		queries = remainders(queries, tails)
-		if len(queries) == 0 {
-			break
-		}
-	}
-	return nil
-}
-
-// remainders returns the queries for what some answers have left out.
-func remainders(queries []lane.Query, tails []lane.Tail) (rest []lane.Query) {
-	for i, q := range queries {
-		for slot := range q.Folded {
-			q.Folded[slot] = max(q.Folded[slot], tails[i].Through)
-		}
-		if tails[i].More {
-			rest = append(rest, q)
-		}
-	}
-	return rest
-}
-
-func (s *Scrubber) verifyTails(ctx context.Context, topics *topic.Set, folded *[lane.BandLanes]lane.Folded, tails []lane.Tail) error {
-	byPosition := map[lane.Position][]*lane.Entry{}
-	for _, tail := range tails {
-		for _, e := range slices.DeleteFunc(tail.Entries, (*lane.Entry).IsHole) {
-			byPosition[e.Position] = append(byPosition[e.Position], e)
-		}
-	}
-	for _, position := range slices.Sorted(maps.Keys(byPosition)) {
-		for entries := byPosition[position]; len(entries) > 0; {
-			count := leadingNeighbours(entries)
-			if err := s.verifyBlocks(ctx, topics, folded, entries[:count]); err != nil {
-				return err
-			}
-			entries = entries[count:]
-		}
-	}
-	return nil
-}
-
-func lanesInUse(topics *topic.Set, first, last lane.ID) (ids []lane.ID) {
-	for _, id := range first.Band().Lanes() {
-		if first <= id && id <= last && len(topics.Tenants(id)) > 0 {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-// verifyHistories returns the band's newest entry, or nil if it has none.
-func verifyHistories(ctx context.Context, log lane.Log, ids []lane.ID) (*lane.BandEntry, error) {
-	band, err := log.ReadBand(ctx, ids[0].Band())
-	if err != nil {
-		return nil, err
-	}
-	for _, id := range ids {
-		if err := band.Damaged[id.InBand()]; err != nil {
-			return nil, err
-		}
-		checkpoint, entries := band.Lane(id)
-		if err := inspect.History(ctx, log, id, checkpoint, entries); err != nil {
-			return nil, err
-		}
-	}
-	return band.Newest(), nil
-}
-
-// leadingNeighbours returns how many of the first entries have blocks that one request can read.
-func leadingNeighbours(entries []*lane.Entry) int {
-	first := entries[0].Block
-	end := first.Offset
-	for count, e := range entries {
-		adjoins := e.Block.Segment == first.Segment && e.Block.Offset == end
-		end += e.Block.Length
-		if count > 0 && (!adjoins || end-first.Offset > maxJointBytes) {
-			return count
-		}
-	}
-	return len(entries)
-}
-
-// verifyBlocks reads those of neighbours, and checks the records that tables lack.
-func (s *Scrubber) verifyBlocks(ctx context.Context, topics *topic.Set, folded *[lane.BandLanes]lane.Folded, neighbours []*lane.Entry) error {
-	first, last := neighbours[0].Block, neighbours[len(neighbours)-1].Block
-	data, err := s.store.Get(ctx, first.Segment, objstore.Range{Offset: first.Offset, Length: last.Offset + last.Length - first.Offset})
-	if err != nil {
-		return err
-	}
-	for _, e := range neighbours {
-		block := data[e.Block.Offset-first.Offset:][:e.Block.Length]
-		for _, t := range topics.Tenants(e.Lane) {
-			if e.Filled()&t.Slots() == 0 || e.Position <= folded[e.Lane.InBand()][t.FirstSlot] {
-				continue
-			}
-			if err := inspect.Block(block, t.Share, e, nil); err != nil {
+		for _, t := range waiting {
+			if err := inspect.Block(data, t.Share, e, nil); err != nil {
 				return fmt.Errorf("%v: %w", e.Block, err)
 			}
 		}

@@ -65,7 +65,7 @@ func listSegments(ctx context.Context, store objstore.Store, horizon cluster.Gen
 	listings, ctx := errgroup.WithContext(ctx)
 	for i := range listed {
 		listings.Go(func() error {
-			for object, err := range cluster.ListSegments(ctx, store, horizon, cluster.NoObjects) {
+			for object, err := range store.List(ctx, segment.Folder) {
 				if err != nil {
 					return err
 				}
@@ -80,8 +80,9 @@ func listSegments(ctx context.Context, store objstore.Store, horizon cluster.Gen
 
 	copies := map[string][]objstore.Object{}
 	for _, object := range slices.Concat(listed[:]...) {
+		generation, ours := cluster.GenerationOf(object.Name)
 		name, _, hasTrailer := segment.ParseName(object.Name)
-		if hasTrailer && !slices.Contains(copies[name], object) {
+		if ours && hasTrailer && generation >= horizon && !slices.Contains(copies[name], object) {
 			copies[name] = append(copies[name], object)
 		}
 	}
@@ -105,11 +106,7 @@ func (r *reading) readSegment(ctx context.Context, copies []objstore.Object) err
 	var why error
 	for range readTries {
 		for _, object := range copies {
-			claims, err := ReadTrailer(ctx, r.store, object)
-			if err == nil {
-				// Its PUT may have failed half way, and its claims may now be committed.
-				err = objstore.Preserve(ctx, r.store, object)
-			}
+			claims, err := readTrailer(ctx, r.store, object)
 			switch {
 			case err == nil:
 				r.add(object, claims, nil)
@@ -156,8 +153,7 @@ func (r *reading) usable(c *lane.BandEntry) *lane.BandEntry {
 	return c.WithCopy(number)
 }
 
-// ReadTrailer returns a segment's claims.
-func ReadTrailer(ctx context.Context, store objstore.Store, object objstore.Object) ([]*lane.BandEntry, error) {
+func readTrailer(ctx context.Context, store objstore.Store, object objstore.Object) ([]*lane.BandEntry, error) {
 	readEnd := func(size int64) ([]byte, error) {
 		size = min(size, object.Size)
 		return store.Get(ctx, object.Name, objstore.Range{Offset: object.Size - size, Length: size})

@@ -96,15 +96,12 @@ func (c *Cluster) listAddresses(ctx context.Context, vouched bool) error {
 	}
 }
 
-// Move makes c's bucket and log buckets the cluster's own, and has any others refused from then on. It
+// Move makes c's bucket the cluster's own, and has any other refused from then on. It
 // fails with ErrConflict unless unchanged holds, which is how the caller makes sure that
 // no object has been named since it found them all.
 func (c *Cluster) Move(ctx context.Context, unchanged []catalog.Cond) error {
 	seen, err := c.verify(ctx)
 	if err != nil {
-		return err
-	}
-	if _, err := c.store.Log().Mend(ctx, c.identity.ID); err != nil {
 		return err
 	}
 	naming, err := c.storeMark(ctx, seen)
@@ -113,7 +110,6 @@ func (c *Cluster) Move(ctx context.Context, unchanged []catalog.Cond) error {
 	}
 	naming.If = append(naming.If, unchanged...)
 	naming.Then = append(naming.Then, catalog.Put(MoveKey, nil), catalog.Put(addressesKey, addressesFormat.Marshal(c.store.Addresses())))
-	naming.Then = append(naming.Then, PutLogBuckets(c.store))
 	// The era ends, so that no claim is committed whose segment went to the old bucket.
 	naming.Then = append(naming.Then, catalog.Put(rollingKey, []byte(rand.Text())))
 	_, err = c.Commit(ctx, NoObjects, naming)

@@ -83,7 +83,6 @@ type Cluster struct {
 	thinned  chan struct{} // the bucket may have lost some copies of the newest mark
 
 	visitor bool        // a tool, whose bucket no running node has vouched for
-	moving  bool        // a tool that is about to change the log buckets
 	joined  atomic.Bool // this bucket has been seen to match this catalog
 
 	joinedAt catalog.Revision
@@ -138,7 +137,7 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 // joinAnyLevel is Join without its demand for the newest format level.
 func joinAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
 	c := &Cluster{
-		catalog: cat, store: store, writer: randomHex(8), doubts: newDoubts(), eras: newEras(), moving: isToMove(ctx),
+		catalog: cat, store: store, writer: randomHex(8), doubts: newDoubts(), eras: newEras(),
 		stopped: make(chan error, 1), knocked: make(chan struct{}, 1), thinned: make(chan struct{}, 1),
 	}
 	c.lease = newLease(c.lookForEnd)
@@ -152,9 +151,6 @@ func joinAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store
 	}
 	c.doubts.meet(incarnation.Value)
 	if err := c.Verify(ctx); err != nil {
-		return nil, err
-	}
-	if _, err := store.Log().CheckOwner(ctx, c.identity.ID); err != nil {
 		return nil, err
 	}
 	c.joined.Store(true)
@@ -231,10 +227,7 @@ func (cfg StartConfig) join(ctx context.Context) (*Cluster, error) {
 }
 
 // isFinal reports whether err means that this node must not go on, however long it waits.
-func isFinal(err error) bool {
-	wrongLog := errors.Is(err, ErrOtherLogBuckets) || errors.Is(err, objstore.ErrForeignLogBucket)
-	return errors.Is(err, ErrMismatch) || errors.Is(err, ErrUnreadable) || wrongLog
-}
+func isFinal(err error) bool { return errors.Is(err, ErrMismatch) || errors.Is(err, ErrUnreadable) }
 
 // Identity returns the identity under which the node joined.
 func (c *Cluster) Identity() Identity { return c.identity }

@@ -14,7 +14,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A catalogAddress leads to a catalog that can be exchanged for another.
@@ -391,23 +390,6 @@ func TestAnIdleFleetHardlyAsksTheStoreAndStillStopsForARestore(t *testing.T) {
 		time.Sleep(2 * verifyEvery)
 		if seal := succeeded(catalog.Get(t.Context(), f.address, SealKey)); string(seal.Value) != SealLost {
 			t.Error("the catalog is not sealed")
-		}
-	})
-}
-
-func TestAStallOfTheCatalogBeginsNoEra(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
-		m := f.start(3)
-		before := succeeded(m.Era(t.Context()))
-		cutOff(3*time.Second, f.nodes...)
-		var verdict error
-		if succeeded(m.Era(t.Context())) != before {
-			verdict = errors.New("a stall of three seconds has ended the era")
-		}
-		if !f.bundled {
-			knownbug.Shows(t, verdict)
-		} else if verdict != nil {
-			t.Error(verdict)
 		}
 	})
 }

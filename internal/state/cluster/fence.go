@@ -55,18 +55,6 @@ func (c *Cluster) NewName() string { return c.nameIn(c.Generation()) }
 // also if it is never committed.
 func (c *Cluster) NewLastingName(d time.Duration) string { return c.nameIn(c.Generation().After(d)) }
 
-// Writer returns what all of c's names have in common, and no other process's.
-func (c *Cluster) Writer() string { return c.writer }
-
-// WriterOf returns the Writer of the name with which a path ends, or "".
-func WriterOf(path string) string {
-	parts := strings.Split(path, "-")
-	if len(parts) < 3 {
-		return ""
-	}
-	return parts[len(parts)-2]
-}
-
 // HasNamed reports whether a path holds a name that c gave out.
 func (c *Cluster) HasNamed(path string) bool { return strings.Contains(path, "-"+c.writer+"-") }
 

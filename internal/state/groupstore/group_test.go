@@ -187,15 +187,15 @@ func sampleRecord() record {
 			Left:    []string{"c"},
 		},
 		offsets: []edit{
-			{Partition{topic.ID{1}, 0}, Offset{12, -1, "a"}, false, nil},
-			{Partition{topic.ID{1}, 300}, Offset{}, true, nil},
-			{Partition{topic.ID{2}, 1}, Offset{1 << 40, 3, "a"}, false, nil},
+			{Partition{topic.ID{1}, 0}, Offset{12, -1, "a"}, false},
+			{Partition{topic.ID{1}, 300}, Offset{}, true},
+			{Partition{topic.ID{2}, 1}, Offset{1 << 40, 3, "a"}, false},
 		},
 	}
 }
 
 func TestGoldenFilesStillRead(t *testing.T) {
-	head := Head{Owner{2, "PROCESS"}, 40, 3, 5, membership.Summary{Phase: membership.Stable, ProtocolType: "consumer"}, 1_700_000_000_000, Charge{}, 0, Seeks{}, 0}
+	head := Head{Owner{2, "PROCESS"}, 40, 3, 5, membership.Summary{Phase: membership.Stable, ProtocolType: "consumer"}, 1_700_000_000_000, Charge{}, 0, Seeks{}}
 	golden.Equal(t, "head.v1", headFormat.Marshal(head))
 	head.Homebound = 7
 	golden.Equal(t, "head-homebound.v1", headFormat.Marshal(head))

@@ -2,8 +2,6 @@ package groupstore
 
 import (
 	"context"
-	"fmt"
-	"math"
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -26,23 +24,10 @@ func LogOf(key string) (catalog.Range, bool) {
 	return catalog.Prefix(logPrefix + escaped + "/"), isHead
 }
 
-// SplitLog cuts the keys of a log before its last few chunks, given its head's value. If that is damaged, end has all.
-func SplitLog(log catalog.Range, head []byte, few uint64) (rest, end catalog.Range) {
-	cut := log.Start
-	if h := new(Head); headFormat.Unmarshal(head, h) == nil && h.Next > h.First+few {
-		cut = fmt.Sprintf("%s%016x", log.Start, h.Next-few)
-	}
-	return catalog.Range{Start: log.Start, End: cut}, catalog.Range{Start: cut, End: log.End}
-}
-
 // KeysOf returns a test for the keys that hold a group.
 func KeysOf(name string) func(key string) bool {
 	return func(key string) bool { return key == headKey(name) || logKeys(name).Contains(key) }
 }
-
-// skippedGenerations is more than a group can have gone through since its last image. A member of an
-// incremental group keeps its id through a restore, so none of its epochs may be given out again.
-const skippedGenerations = 10_000
 
 // Carry copies a group's offsets from a backup into a catalog that is being
 // restored, which nobody else writes to. It returns how many lay beyond their
@@ -80,10 +65,6 @@ func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics 
 		if err := l.Offsets.Set(p, LogStart); err != nil {
 			return 0, err
 		}
-	}
-	l.Offsets.carryStaged(old.Offsets, end)
-	if old.Roster.Generation > 0 && old.Roster.Generation < math.MaxInt32/2 {
-		l.Roster.Generation = old.Roster.Generation + skippedGenerations
 	}
 	l.Head.Charge = old.Head.Charge
 	_, err = l.Save(topics, nowMs, func(w Write) (catalog.Revision, error) {

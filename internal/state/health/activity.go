@@ -25,8 +25,6 @@ const (
 
 // An Activity times a node's ordinary work.
 type Activity struct {
-	log *objstore.LogStore // see JudgeBy
-
 	uploads, downloads, commits window
 	stalls                      stalls
 	output                      output
@@ -82,17 +80,6 @@ func (a *Activity) awaitLook(ctx context.Context) error {
 	}
 }
 
-// JudgeBy has the way to the store judged by a cluster's log buckets, if it has any, and not by its main one.
-// Peers must be compared on the same kind, since one is ten times as fast. It is called before a is used.
-func (a *Activity) JudgeBy(log *objstore.LogStore) { a.log = log }
-
-func (a *Activity) probeStore(ctx context.Context, s objstore.Store) error {
-	if a.log != nil {
-		return a.log.ProbeWrite(ctx)
-	}
-	return objstore.ProbeWrite(ctx, s)
-}
-
 // Store returns s, timed.
 func (a *Activity) Store(s objstore.Store) objstore.Store { return timedStore{s, a} }
 
@@ -101,13 +88,11 @@ type timedStore struct {
 	a *Activity
 }
 
-func (s timedStore) judges(name string) bool { return s.Log().Takes(name) == (s.a.log != nil) }
-
 func (s timedStore) Put(ctx context.Context, name string, data []byte) error {
 	began := time.Now()
 	s.a.stir(began)
 	ticket := untimed
-	if len(data) <= maxTimedBytes && s.judges(name) {
+	if len(data) <= maxTimedBytes {
 		ticket = s.a.uploads.begin(began)
 	}
 	err := s.Store.Put(ctx, name, data)
@@ -122,7 +107,7 @@ func (s timedStore) Get(ctx context.Context, name string, r objstore.Range) ([]b
 	began := time.Now()
 	s.a.stir(began)
 	ticket := untimed
-	if r.Length <= maxTimedBytes && s.judges(name) {
+	if r.Length <= maxTimedBytes {
 		ticket = s.a.downloads.begin(began)
 	}
 	data, err := s.Store.Get(ctx, name, r)

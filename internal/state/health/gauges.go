@@ -20,7 +20,7 @@ const (
 	// pauseSpan is how close together two pauses must be to count as repeated.
 	pauseSpan = 5 * time.Second
 
-	// A node in a round makes a probe every probePeriod, unless it has begun fewestProbes calls of that kind within probeSpan.
+	// A node in a round makes a probe every probePeriod, unless it has begun fewestProbes calls of that kind within workSpan.
 	probePeriod = 200 * time.Millisecond
 	// probesInFlight is about how many there are when they are slow.
 	probesInFlight = 5
@@ -74,7 +74,7 @@ func (a *Activity) Gauges(store objstore.Store, from catalog.Reader) []Gauge {
 		Signal:  storeSignal,
 		Usual:   100 * time.Millisecond,
 		Recent:  a.storeDelay,
-		Measure: measureCalls(&a.uploads, storeProbe, func(ctx context.Context) error { return a.probeStore(ctx, store) }),
+		Measure: measureCalls(&a.uploads, storeProbe, func(ctx context.Context) error { return objstore.ProbeWrite(ctx, store) }),
 	}
 	commits := Gauge{
 		Signal: catalogSignal,
@@ -121,7 +121,7 @@ func measureCalls(work *window, kind requestKind, probe func(context.Context) er
 		}
 		turn.start(func(ctx context.Context) {
 			for ctx.Err() == nil {
-				if work.begunWithin(probeSpan) < fewestProbes {
+				if work.begunWithin(workSpan) < fewestProbes {
 					turn.start(once)
 				}
 				_ = backoff.Sleep(ctx, max(probePeriod, time.Duration(latest.Load())/probesInFlight))

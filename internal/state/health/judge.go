@@ -86,11 +86,6 @@ const (
 	// However slow it is, it must be so for the longer, the more such places there are.
 	overloadedPlaces = 8
 
-	// For shortageTime after most of the panel was short of processors, nobody has room for more work. The slowest
-	// node is then the one that has the most, and a move costs processors besides. It must be slow for shortageConfirms times Confirm.
-	shortageTime     = 10 * time.Second
-	shortageConfirms = 45
-
 	// MaxRetests is how many nodes are retested at once. They have no work to be judged by, so each makes probes.
 	MaxRetests = 5
 
@@ -156,7 +151,6 @@ type State struct {
 	outages  map[string]time.Time // when each signal last had one, if that was within afterOutage
 	// watching is since when this judge would have seen an outage. It is zero before its first look.
 	watching time.Time
-	shortage time.Time // when the whole cluster was last short of processors
 }
 
 // AfterQuiet returns the State of a judge that knows that nobody has been slow lately. The zero
@@ -184,7 +178,7 @@ func (s State) Excused(name string) bool { return s.timers[name].excused }
 
 // Adopt returns s with the verdicts that some judge has stored.
 func (s State) Adopt(stored Verdicts, now time.Time) State {
-	next := State{Verdicts: stored, timers: maps.Clone(s.timers), outages: s.outages, watching: s.watching, shortage: s.shortage}
+	next := State{Verdicts: stored, timers: maps.Clone(s.timers), outages: s.outages, watching: s.watching}
 	for name, t := range next.timers {
 		if stored[name] != s.Verdicts[name] {
 			t.entered = now
@@ -198,7 +192,7 @@ func (s State) Adopt(stored Verdicts, now time.Time) State {
 // Pending returns s with what next has seen, but without its verdicts. It is for
 // a judge that does not know yet whether they have been stored.
 func (s State) Pending(next State) State {
-	pending := State{Verdicts: s.Verdicts, timers: maps.Clone(next.timers), outages: next.outages, watching: next.watching, shortage: next.shortage}
+	pending := State{Verdicts: s.Verdicts, timers: maps.Clone(next.timers), outages: next.outages, watching: next.watching}
 	for name, t := range pending.timers {
 		t.entered = cmp.Or(s.timers[name].entered, t.entered)
 		pending.timers[name] = t
@@ -221,11 +215,6 @@ func MaxAvoided(nodes int) int {
 func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) State {
 	// What an avoided node sees of others is not to be trusted.
 	samples = slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool { return s.Verdicts[sample.Observer].Share() == 0 })
-	shortage := s.shortage
-	if showShortage(samples, nodes) {
-		shortage = now
-	}
-	samples = withoutFull(samples)
 	nodes = slices.Clone(nodes)
 	for i, node := range nodes {
 		nodes[i].retesting = s.Verdicts[node.Name].Phase == Retesting
@@ -234,7 +223,7 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 
 	next := State{
 		Verdicts: Verdicts{}, timers: map[string]timers{},
-		outages: p.noteOutages(s.outages, now, samples), watching: cmp.Or(s.watching, now), shortage: shortage,
+		outages: p.noteOutages(s.outages, now, samples), watching: cmp.Or(s.watching, now),
 	}
 	justBegun := now.Sub(next.watching) < afterOutage
 	inOutage := slices.ContainsFunc(slices.Collect(maps.Values(next.outages)), now.Equal)
@@ -259,9 +248,7 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 			}
 			t.noteExcuse(now, s.timers[node.Name], isSlow && (hadOutage || mayHaveHadOne))
 		}
-		slowFor := now.Sub(t.slowSince)
-		nowhereToGo := now.Sub(shortage) < shortageTime && slowFor < shortageConfirms*p.Confirm
-		lasting := isSlow && slowFor >= p.confirmTime(finding, unsteady, avoided, machineIsSlow(node, nodes, slow)) && !t.catchingUp(now) && !nowhereToGo
+		lasting := isSlow && now.Sub(t.slowSince) >= p.confirmTime(finding, unsteady, avoided, machineIsSlow(node, nodes, slow)) && !t.catchingUp(now)
 		confirmed := lasting && !t.excused
 
 		before := s.Verdicts[node.Name]
@@ -292,21 +279,6 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 		}
 	}
 	return next
-}
-
-// showShortage reports whether two thirds of the nodes that are not in doubt are short of processors, in restlessPlaces places.
-func showShortage(samples []Sample, nodes []Node) bool {
-	all, short := map[string]bool{}, map[string]bool{}
-	for _, sample := range samples {
-		if sample.Observer != "" || sample.Suspect {
-			continue
-		}
-		all[sample.Subject] = true
-		if sample.Signal == shortSignal {
-			short[sample.Subject] = true
-		}
-	}
-	return 3*len(short) >= 2*len(all) && countPlaces(nodes, func(name string) bool { return short[name] }) >= restlessPlaces
 }
 
 // machineIsSlow reports whether a node's neighbours bear it out: most nodes of its machine are slow, and at least two.

@@ -87,6 +87,7 @@ func (j *judge) sit(ctx context.Context, latest *news) (inRound bool) {
 			return true
 		}
 		samples = append(samples, j.silences(suspects)...)
+		samples = withoutFull(samples)
 	} else if j.reports != nil {
 		j.reports = nil
 		j.silent = nil

@@ -123,9 +123,6 @@ type reading struct {
 // fullSignal is the only reading of a node that is merely full.
 const fullSignal = "full"
 
-// shortSignal is a reading of a node that is short of processors.
-const shortSignal = "short"
-
 // maxReadings bounds one report.
 const maxReadings = 64
 

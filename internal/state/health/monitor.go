@@ -57,8 +57,6 @@ type Config struct {
 	Busy func() map[string]bool
 	// Full, if set, reports whether this node is offered more than it takes.
 	Full func() bool
-	// Short, if set, reports whether this node is short of processors.
-	Short func() bool
 	// Activity times the node's ordinary work.
 	Activity *Activity
 	// Gauges are in the order of Policy.Signals.

@@ -94,14 +94,11 @@ func (m *Monitor) takeTurn(ctx context.Context) {
 // report returns what this node has to tell. Even an empty one shows that it reaches the catalog.
 func (m *Monitor) report(r round, reads []func() []Reading) []reading {
 	report := []reading{}
+	if m.merelyFull() {
+		return append(report, reading{Signal: fullSignal})
+	}
 	onPanel := func(name string) bool {
 		return slices.ContainsFunc(r.panel, func(node Node) bool { return node.Name == name })
-	}
-	if m.cfg.Short != nil && m.cfg.Short() {
-		report = append(report, reading{Signal: shortSignal, Suspect: !onPanel(m.cfg.Self.Name)})
-	}
-	if m.merelyFull() {
-		return append(report, reading{Signal: fullSignal, Suspect: !onPanel(m.cfg.Self.Name)})
 	}
 	for i, g := range m.cfg.Gauges {
 		for _, got := range reads[i]() {

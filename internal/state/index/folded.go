@@ -28,7 +28,7 @@ func readFolded(ctx context.Context, cat catalog.Reader, topics *topic.Set, firs
 	var keys []catalog.Range
 	place := map[topic.ID]int{} // among keys
 	for i := range lanes {
-		for _, tenant := range topics.Owners(first + i) {
+		for _, tenant := range topics.Tenants(first + i) {
 			if _, seen := place[tenant.Topic.ID]; !seen {
 				place[tenant.Topic.ID] = len(keys)
 				keys = append(keys, catalog.Key(RootKey(tenant.Topic.ID)))
@@ -47,7 +47,7 @@ func readFolded(ctx context.Context, cat catalog.Reader, topics *topic.Set, firs
 	}
 	for i := range lanes {
 		folded[i] = lane.FoldedTo(^topics.Vacated(first+i), 0)
-		for _, tenant := range topics.Owners(first + i) {
+		for _, tenant := range topics.Tenants(first + i) {
 			root := roots[place[tenant.Topic.ID]]
 			if root == nil {
 				continue // its compactor reports that
@@ -65,7 +65,7 @@ func readFolded(ctx context.Context, cat catalog.Reader, topics *topic.Set, firs
 // counts as all folded.
 func FoldedIn(topics *topic.Set, tables map[topic.ID]*Table, id lane.ID) lane.Folded {
 	folded := lane.FoldedTo(0, 0)
-	for _, tenant := range topics.Owners(id) {
+	for _, tenant := range topics.Tenants(id) {
 		var position lane.Position
 		if table := tables[tenant.Topic.ID]; table != nil {
 			position = table.Root.Folded(id)

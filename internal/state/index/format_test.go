@@ -65,16 +65,6 @@ var (
 	rootWithStarts = &Root{Commits: 7, Starts: "s", folded: map[lane.ID]lane.Position{15: 300}, startsCopy: sampleStarts}
 )
 
-var sampleLatest = &Latest{
-	Band: 1, Folded: [BandLanes]lane.Position{3, 4}, Erased: 2, Layout: 5, Columns: 40, Refilled: 4, Outgrown: 3, Problem: "p",
-	Partitions: []LatestPartition{{Partition: 20, End: 400, Lost: 1, Erased: 2, ErasedFrom: 9}}, Extracts: []Extract{{Name: "g", Size: 900, Rows: 50, Done: 49}},
-}
-
-func decodeLatestValue(value []byte) (any, error) {
-	l := new(Latest)
-	return l, latestFormat.Unmarshal(value, l)
-}
-
 // A codec decodes one format, and encodes the result again.
 type codec struct {
 	format envelope.Format
@@ -101,8 +91,6 @@ var (
 var codecs = map[string]codec{
 	"root.v1":                    rootCodec,
 	"root-with-starts.v2":        rootCodec.of(rootWithStarts),
-	"latest.v1":                  {latestFormat, sampleLatest, func(v any) []byte { return v.(*Latest).Encode() }, decodeLatestValue},
-	"root-after-erasure.v2":      rootCodec.of(&Root{Erased: 3, folded: map[lane.ID]lane.Position{}}),
 	"page.v1":                    pageCodec,
 	"page-with-holes.v2":         pageCodec.of(pageWithHoles),
 	"proposal.v1":                proposalCodec,

@@ -47,8 +47,6 @@ func Drop(id topic.ID) []catalog.Op {
 		catalog.Delete(catalog.Key(RootKey(id))),
 		catalog.Delete(catalog.Key(LayoutKey(id))),
 		catalog.Delete(catalog.Prefix(proposalPrefix(id))),
-		catalog.Delete(catalog.Key(WatchedKey(id))),
-		catalog.Delete(LatestKeys(id)),
 	}
 }
 

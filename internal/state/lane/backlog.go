@@ -111,7 +111,7 @@ func (l Log) Backlogs(ctx context.Context, at catalog.Revision, queries ...Query
 			firstSpills[i] = spills[0]
 		}
 	}
-	joint := l.ReadingJointly(slices.Collect(maps.Values(firstSpills)))
+	joint := l.readingJointly(slices.Collect(maps.Values(firstSpills)))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelBacklogs)
 	for i, spill := range firstSpills {

@@ -15,7 +15,7 @@ import (
 
 const sampleMs = 1_700_000_000_000
 
-const sampleSegment = "log/g00000002-0123456789abcdef-1f.0"
+var sampleSegment = segment.Name("g00000002-0123456789abcdef-1f")
 
 // sampleAfter returns a lane's entry after previous, with skips and fingerprints.
 func sampleAfter(previous *BandEntry, id ID) *Entry {

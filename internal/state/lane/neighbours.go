@@ -35,8 +35,8 @@ type jointStore struct {
 	reads map[Extent]*jointRead
 }
 
-// ReadingJointly returns a Log that reads neighbours among spills with one request. It reorders spills.
-func (l Log) ReadingJointly(spills []Spill) Log {
+// readingJointly returns a Log that reads neighbours among spills with one request. It reorders spills.
+func (l Log) readingJointly(spills []Spill) Log {
 	// Names sort by generation, so the oldest, which are read first, get the room.
 	slices.SortFunc(spills, func(a, b Spill) int {
 		return cmp.Or(cmp.Compare(a.Object, b.Object), cmp.Compare(a.Range.Offset, b.Range.Offset))

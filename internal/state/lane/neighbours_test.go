@@ -28,7 +28,7 @@ func TestNeighbouringSpillsShareARequestUnlessTheirObjectIsCutShort(t *testing.T
 		for _, offset := range []int64{2, 4, 6} {
 			spills = append(spills, Spill{Extent: Extent{"o", objstore.Range{Offset: offset, Length: 2}}})
 		}
-		joint := Log{Store: store}.ReadingJointly(spills)
+		joint := Log{Store: store}.readingJointly(spills)
 		for i, want := range []string{"aa", "bb", "cc"} {
 			got, err := joint.Store.Get(t.Context(), "o", spills[i].Range)
 			cutOff := int(spills[i].Range.Offset)+len(want) > len(stored)

@@ -33,11 +33,6 @@ func (q *Query) last() Position {
 	return min(q.Until, lastPosition)
 }
 
-// spillsOf returns those that q needs.
-func (q *Query) spillsOf(c *Checkpoint) []Spill {
-	return slices.DeleteFunc(slices.Clone(c.Spills), func(s Spill) bool { return q.SkipSpills || !q.Folded.LacksSpill(s) })
-}
-
 // A Tail answers a Query.
 type Tail struct {
 	Entries    []*Entry // in order, for reading only
@@ -71,9 +66,9 @@ func (l Log) Tails(ctx context.Context, at catalog.Revision, queries ...Query) (
 		if err != nil {
 			return nil, err
 		}
-		spills[i] = q.spillsOf(tails[i].Checkpoint)
+		spills[i] = slices.DeleteFunc(slices.Clone(tails[i].Checkpoint.Spills), func(s Spill) bool { return q.SkipSpills || !q.Folded.LacksSpill(s) })
 	}
-	joint := l.ReadingJointly(slices.Concat(spills...))
+	joint := l.readingJointly(slices.Concat(spills...))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelSpills)
 	for i, q := range queries {

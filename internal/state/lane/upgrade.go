@@ -20,12 +20,14 @@ func (id ID) entryKey(p Position) string { return fmt.Sprintf("%s%012x", id.entr
 
 // After returns the keys of the lane's own entries after position p. From level 4 there are none: see Band.After.
 func (id ID) After(p Position) catalog.Range {
-	return catalog.Range{Start: id.entryKey(p + 1), End: id.closedKey()}
+	r := catalog.Prefix(id.entryPrefix())
+	r.Start = id.entryKey(p + 1)
+	return r
 }
 
-// LaneEntries returns the keys of the own entries of all the band's lanes, and those that close them.
+// LaneEntries returns the keys of the own entries of all the band's lanes.
 func (b Band) LaneEntries() catalog.Range {
-	return catalog.Range{Start: b.FirstLane().entryPrefix(), End: catalog.Prefix((b.FirstLane() + BandLanes - 1).entryPrefix()).End}
+	return catalog.Range{Start: b.FirstLane().entryPrefix(), End: (b.FirstLane() + BandLanes - 1).After(0).End}
 }
 
 // ParseEntryKey returns the lane and position that a key under EntryPrefix names.
@@ -85,10 +87,7 @@ func within(items []catalog.Item, keys catalog.Range) []catalog.Item {
 // Entries that a table lacks go into spills. No producers are read: lanes' Images are not used.
 func (l Log) StageUpgrade(ctx context.Context, band Band, lanes *[BandLanes]Staged, name string) (catalog.Txn, error) {
 	view, err := l.Catalog.Read(ctx, catalog.Latest, band.Checkpoints(), band.LaneEntries(), band.Newest())
-	var txn catalog.Txn
-	for _, id := range band.Lanes() {
-		txn.Then = append(txn.Then, catalog.Delete(id.After(0)))
-	}
+	txn := catalog.Txn{Then: []catalog.Op{catalog.Delete(band.LaneEntries())}}
 	if err != nil || len(view.Ranges[2]) > 0 {
 		return txn, err
 	}

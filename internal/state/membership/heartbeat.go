@@ -132,9 +132,6 @@ func (r *Roster) ConsumerHeartbeat(now time.Time, topics *topic.Set, b Heartbeat
 	if moved || s.Granted == nil {
 		s.dateGrants()
 	}
-	if moved || b.Owned != nil {
-		s.noteTaken(before, b.Owned)
-	}
 	if b.Generation != s.Epoch {
 		s.PreviousEpoch = b.Generation
 	}

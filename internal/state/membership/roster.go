@@ -78,8 +78,7 @@ type seat struct {
 	told             bool      // this coordinator has sent it its Assigned
 	asked            bool      // this coordinator has refused a beat, to learn what it holds
 	vetted           vetting
-	barredBeyond     bool       // Barred is cut short, so only vetted.rights know all
-	untaken          Partitions // those that it was given, and by its last word does not read
+	barredBeyond     bool // Barred is cut short, so only vetted.rights know all
 
 	// These are about Revoking. See recall.
 	disowned bool // the member's last word is that it holds none of them

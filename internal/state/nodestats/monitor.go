@@ -49,7 +49,6 @@ type gathered struct {
 type node struct {
 	Identity
 	trouble string
-	limited []Limited
 	heard   time.Time // zero if it is only listed
 	ageMs   int64
 	lives   map[uint64]*heardLife // by process
@@ -191,7 +190,6 @@ func (m *Monitor) receive(changes []catalog.Change) {
 
 func (n *node) take(r *report, now time.Time) {
 	n.Identity, n.trouble, n.ageMs, n.heard = r.Identity, r.trouble, r.ageMs, now
-	n.limited = r.limited
 	began := now.Add(-time.Duration(r.ageMs) * time.Millisecond)
 	if n.lives == nil {
 		n.lives = map[uint64]*heardLife{}

@@ -95,7 +95,7 @@ func (r *rig) node(name string, eventsPerS float64) *testNode {
 	began := time.Now()
 	promauto.With(n.metrics).NewCounterFunc(prometheus.CounterOpts{Name: sources[events].metric},
 		func() float64 { return eventsPerS * time.Since(began).Seconds() })
-	reporter := Reporter{Identity{Role: Broker, Name: name}, n.link, member, n.metrics, func(context.Context) error { return *n.trouble.Load() }, nil}
+	reporter := Reporter{Identity{Role: Broker, Name: name}, n.link, member, n.metrics, func(context.Context) error { return *n.trouble.Load() }}
 	r.running.Go(func() { reporter.Run(ctx) })
 	synctest.Wait()
 	return n
@@ -288,7 +288,7 @@ func TestNothingIsWrittenToAnotherClustersCatalog(t *testing.T) {
 
 var goldenReport = report{
 	Identity{Broker, "broker-7", "10.0.0.7:9092", "a"}, "starting", 99, 14000,
-	[]sample{{0, 10000, figures{memoryKiB: 1 << 20, events: 75000}}, {10000, 12000, figures{firstLatency + 4: 300}}}, nil,
+	[]sample{{0, 10000, figures{memoryKiB: 1 << 20, events: 75000}}, {10000, 12000, figures{firstLatency + 4: 300}}},
 }
 
 func TestFormatsStayTheSame(t *testing.T) {
@@ -296,25 +296,6 @@ func TestFormatsStayTheSame(t *testing.T) {
 	golden.Equal(t, "report", goldenReport.encode())
 	if got, err := decodeReport(goldenReport.encode()); err != nil || !reflect.DeepEqual(*got, goldenReport) {
 		t.Errorf("got %+v, %v", got, err)
-	}
-}
-
-func TestAReportNamesLimitedProducersAndAViewShowsEachOnce(t *testing.T) {
-	sent := goldenReport
-	sent.trouble = ""
-	sent.limited = []Limited{{"bob", "import", "10.0.0.9", "batch.size", "Raise it."}}
-	golden.Equal(t, "report-limited", sent.encode())
-	got, err := decodeReport(sent.encode())
-	if err != nil {
-		t.Fatal(err)
-	}
-	now := time.Now()
-	g := gathered{nodes: map[string]*node{"a": {}, "b": {}}, since: now, heard: now}
-	for _, n := range g.nodes {
-		n.take(got, now)
-	}
-	if shown := g.view(now).Limited; !reflect.DeepEqual(shown, sent.limited) {
-		t.Errorf("the view has %+v", shown)
 	}
 }
 

@@ -8,7 +8,6 @@
 package nodestats
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -67,23 +66,6 @@ type Identity struct {
 
 func (id Identity) key() string { return nodePrefix + string(id.Role) + "/" + id.Name }
 
-// maxLimited is how many producers one report names, and maxShownLimited the same for a View.
-const maxLimited, maxShownLimited = 8, 50
-
-// A Limited is a producer whose throughput is limited by a setting of its own.
-type Limited struct {
-	User     string `json:"user"`
-	ClientID string `json:"client_id"`
-	Host     string `json:"host"` // one of its hosts
-	Setting  string `json:"setting"`
-	Advice   string `json:"advice"`
-}
-
-// Compare orders them by user, client id and setting.
-func (l Limited) Compare(other Limited) int {
-	return cmp.Or(cmp.Compare(l.User, other.User), cmp.Compare(l.ClientID, other.ClientID), cmp.Compare(l.Setting, other.Setting))
-}
-
 // A sample covers a stretch of a process's life. Its times count from the
 // process's start, so that no two nodes' clocks are ever compared.
 type sample struct {
@@ -98,7 +80,6 @@ type report struct {
 	process uint64 // drawn at each start
 	ageMs   int64
 	samples []sample // each starts where the one before ends
-	limited []Limited
 }
 
 func (r *report) encode() []byte {
@@ -117,11 +98,6 @@ func (r *report) encode() []byte {
 		b = binary.AppendUvarint(b, uint64(len(s.figures)))
 		for _, v := range s.figures {
 			b = binary.AppendUvarint(b, uint64(v))
-		}
-	}
-	for _, l := range r.limited {
-		for _, text := range []string{l.User, l.ClientID, l.Host, l.Setting, l.Advice} {
-			b = envelope.AppendBytes(b, text)
 		}
 	}
 	return reportFormat.End(b, 0)
@@ -157,9 +133,6 @@ func decodeReport(data []byte) (*report, error) {
 			}
 		}
 		r.samples, atMs = append(r.samples, s), s.endMs
-	}
-	for in.Len() > 0 && len(r.limited) < maxLimited {
-		r.limited = append(r.limited, Limited{User: text(), ClientID: text(), Host: text(), Setting: text(), Advice: text()})
 	}
 	return r, in.Close()
 }

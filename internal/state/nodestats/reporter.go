@@ -31,8 +31,6 @@ type Reporter struct {
 	Metrics prometheus.Gatherer
 	// Ready returns nil, or why the node should not be sent work.
 	Ready func(context.Context) error
-	// Limited, if set, returns the producers that their own settings hold back.
-	Limited func() []Limited
 }
 
 // Run samples and answers until ctx ends. The node is listed from then on, and
@@ -145,10 +143,6 @@ func (l *life) send(ctx context.Context, n int) bool {
 	r := report{Identity: l.Identity, process: l.process, samples: newest(l.samples, n)}
 	if err := l.Ready(ctx); err != nil {
 		r.trouble = err.Error()
-	}
-	if l.Limited != nil {
-		all := l.Limited()
-		r.limited = all[:min(len(all), maxLimited)]
 	}
 	r.ageMs = time.Since(l.began).Milliseconds()
 	return write(ctx, l.Cluster, catalog.Put(l.key(), r.encode()))

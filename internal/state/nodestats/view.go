@@ -41,8 +41,6 @@ type View struct {
 	// Settled is set once every node has answered or been given up on.
 	Settled bool   `json:"settled"`
 	Nodes   []Node `json:"nodes"`
-	// Limited names each producer once, however many brokers have seen it.
-	Limited []Limited `json:"limited,omitempty"`
 
 	// Series holds a value for each Step of the Window, or nil where nothing is
 	// known. The last ends DelayMs ago, by when every node has reported it.
@@ -63,13 +61,7 @@ func (g *gathered) view(now time.Time) View {
 		for _, life := range n.lives {
 			life.addTo(&sums, end.Add(-Window))
 		}
-		if shown.Health == Up {
-			v.Limited = append(v.Limited, n.limited...)
-		}
 	}
-	slices.SortFunc(v.Limited, func(a, b Limited) int { return cmp.Or(a.Compare(b), cmp.Compare(a.Host, b.Host)) })
-	v.Limited = slices.CompactFunc(v.Limited, func(a, b Limited) bool { return a.Compare(b) == 0 })
-	v.Limited = v.Limited[:min(len(v.Limited), maxShownLimited)]
 	// Names that differ in a number sort by it.
 	slices.SortFunc(v.Nodes, func(a, b Node) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))

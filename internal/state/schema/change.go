@@ -71,7 +71,6 @@ func change[T any](ctx context.Context, r *Registry, plan func(*Set) (T, edit, e
 			if len(ops) == 0 {
 				return result, nil
 			}
-			ops = append(ops, changeLists.Note(s.revision, ops)...)
 			next := s.head.after(token)
 			if len(e.removed) > 0 {
 				next.Skipped = s.lastID // or the highest id would be given out again

@@ -46,7 +46,7 @@ func New(cfg Config) *Registry {
 	r := &Registry{cfg: cfg, turn: make(chan struct{}, 1)}
 	r.refused, _ = lru.New[refusal, struct{}](maxRefusals) // fails only for a size below one
 	r.current.Store(new(Set))
-	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: Keys, Sentinel: headKey, Changes: changeLists, OnChange: func(items []catalog.Item) {
+	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: Keys, Sentinel: headKey, OnChange: func(items []catalog.Item) {
 		set := r.Current().next(items)
 		if err := set.Damage(); err != nil {
 			cfg.Logger.Error("some schemas cannot be read; the others are served, and changes are refused", "error", err)
@@ -76,7 +76,6 @@ func (r *Registry) Latest(ctx context.Context) (*Set, error) {
 type Registered struct {
 	*Schema
 	Version int
-	IsNew   bool // the subject did not have it before
 }
 
 // Register makes d the subject's next version, or finds that it is one already.
@@ -92,7 +91,7 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 		return Registered{}, err
 	}
 	if v, ok := s.findExactly(subject, d); ok && d.ID <= 0 {
-		return Registered{s.byID[v.ID], v.Number, false}, nil
+		return Registered{s.byID[v.ID], v.Number}, nil
 	}
 
 	// All of this node's changes wait for the one whose turn it is. So the dear work is
@@ -104,7 +103,6 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 	_, _ = s.incompatibilities(ctx, early, subject, s.Subject(subject).Upto(Live), s.Level(subject))
 	earlyValuesErr := s.checkValues(subject, early)
 
-	isNew := false
 	return change(ctx, r, func(s *Set) (Registered, edit, error) {
 		c, err := s.resolveAgain(d, early)
 		if err != nil {
@@ -125,12 +123,10 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 			r.cfg.Logger.Warn("an earlier release stored this Protobuf descriptor as another schema; it gets a new id, "+
 				"and rows that name the old one may have wrong values", "subject", subject, "id", v.ID)
 		}
-		// A later try may find what an earlier one stored, whose outcome was unknown.
-		isNew = isNew || e.subject != nil
 		if e.schema != nil {
-			return Registered{e.schema, v.Number, true}, e, err
+			return Registered{e.schema, v.Number}, e, err
 		}
-		return Registered{s.byID[v.ID], v.Number, isNew}, e, err
+		return Registered{s.byID[v.ID], v.Number}, e, err
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/state/changelist"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -23,8 +22,6 @@ const (
 	// headKey is compared and rewritten by every change, so it orders them all,
 	// and tells cheaply whether there was one.
 	headKey = prefix + "head"
-
-	changeLists = changelist.Chain("schemas")
 )
 
 var (

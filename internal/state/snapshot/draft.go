@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // maxLead is how much later than its newest row a snapshot can be dated by one node's clock.
@@ -45,9 +43,6 @@ func (d *draft) apply(ctx context.Context, c Change, schemaID int) error {
 	NameRanges(&d.next, d.reader.Bucket, d.List, c.Ranges, d.uploads)
 	d.Holes = d.next.Summary.Holes
 	plan := planRewrite(d.manifests, c)
-	if objstore.WasStuckReading(ctx) {
-		plan = plan.withoutMerges()
-	}
 	if err := d.read(ctx, slices.Concat(plan.searched, slices.Concat(plan.merged...))); err != nil {
 		return err
 	}
@@ -73,7 +68,7 @@ func (d *draft) apply(ctx context.Context, c Change, schemaID int) error {
 	}
 	older := slices.Concat(plan.kept, untouched)
 	slices.SortStableFunc(older, func(a, b iceberg.Manifest) int { return cmp.Compare(b.MaxHour, a.MaxHour) })
-	return d.finish(slices.Concat(d.written, older), c.Dropped, c.DueMs)
+	return d.finish(slices.Concat(d.written, older), c.Dropped)
 }
 
 // remove writes the manifests that record the removal of files. It returns the
@@ -170,7 +165,7 @@ func (d *draft) write(entries []iceberg.Entry) {
 }
 
 // finish writes the snapshot's manifest list, and makes the snapshot current.
-func (d *draft) finish(manifests []iceberg.Manifest, dropped, dueMs int64) error {
+func (d *draft) finish(manifests []iceberg.Manifest, dropped int64) error {
 	s := &d.next.Summary
 	switch {
 	case s.DeletedFiles == 0:
@@ -189,7 +184,7 @@ func (d *draft) finish(manifests []iceberg.Manifest, dropped, dueMs int64) error
 	s.Manifests, s.Generation = len(d.written), uint32(d.cfg.Cluster.Generation())
 
 	d.next.NoteSpecs(d.metadata.Current(), manifests)
-	d.next.TimeMs = max(d.metadata.UpdatedMs+1, min(d.nowMs(), cmp.Or(dueMs, math.MaxInt64)))
+	d.next.TimeMs = max(d.metadata.UpdatedMs+1, d.nowMs())
 	d.SnapshotID, d.Sequence, d.TimeMs, d.metadata.UpdatedMs = d.next.ID, d.next.Sequence, d.next.TimeMs, d.next.TimeMs
 	d.metadata.Snapshots = append(d.metadata.Snapshots, d.next)
 	d.manifests = withFiles(manifests)
@@ -213,8 +208,7 @@ func (d *draft) nowMs() int64 {
 func (d *draft) expire() {
 	snapshots, log := d.metadata.Snapshots, d.metadata.Log
 	for d.Superseded = 0; len(snapshots) > 1; snapshots = snapshots[1:] {
-		since := cluster.Generation(snapshots[1].Summary.Generation)
-		if len(snapshots) <= maxSnapshots && snapshots[0].Sequence >= d.ExpireBefore && !d.passed(since) {
+		if since := cluster.Generation(snapshots[1].Summary.Generation); len(snapshots) <= maxSnapshots && !d.passed(since) {
 			d.Superseded = since
 			break
 		}
@@ -223,5 +217,4 @@ func (d *draft) expire() {
 		log = log[1:]
 	}
 	d.metadata.Snapshots, d.metadata.Log = snapshots, log
-	d.ExpireBefore = 0
 }

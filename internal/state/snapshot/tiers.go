@@ -27,11 +27,6 @@ type rewrite struct {
 	kept     []iceberg.Manifest
 }
 
-// withoutMerges leaves them to a later snapshot.
-func (r rewrite) withoutMerges() rewrite {
-	return rewrite{searched: r.searched, kept: append(slices.Concat(r.merged...), r.kept...)}
-}
-
 // A class is the manifests that may merge with each other.
 type class struct {
 	hour int32 // or thinHours

@@ -193,15 +193,6 @@ func agree(listed, described *iceberg.DataFile) bool {
 
 // describe returns a table file's entry, as far as its footers tell.
 func (r Reader) describe(ctx context.Context, object string, size int64) (iceberg.DataFile, error) {
-	info, err := r.Describe(ctx, object, size)
-	if err != nil {
-		return iceberg.DataFile{}, err
-	}
-	return entryOf(object, &info), nil
-}
-
-// Describe returns what a table file's footers tell of it.
-func (r Reader) Describe(ctx context.Context, object string, size int64) (tablefile.Info, error) {
 	// Parquet's footer may have no checksum, so two reads must give the same bytes.
 	var last []byte
 	err := corrupt("its footers are different each time that they are read")
@@ -215,14 +206,14 @@ func (r Reader) Describe(ctx context.Context, object string, size int64) (tablef
 		case damage.Is(readErr):
 			err = readErr
 		case readErr != nil:
-			return tablefile.Info{}, fmt.Errorf("%s: %w", object, readErr)
+			return iceberg.DataFile{}, fmt.Errorf("%s: %w", object, readErr)
 		case bytes.Equal(tail, last):
-			return info, nil
+			return entryOf(object, &info), nil
 		default:
 			last = tail
 		}
 	}
-	return tablefile.Info{}, fmt.Errorf("%s: %w", object, err)
+	return iceberg.DataFile{}, fmt.Errorf("%s: %w", object, err)
 }
 
 // footers returns the end of a table file, from where its footers begin.

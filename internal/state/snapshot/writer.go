@@ -85,8 +85,6 @@ type Change struct {
 	// Fileless asks for a snapshot though no file changes, as when offsets which are
 	// in no file have come or gone.
 	Fileless bool
-	// DueMs, unless zero, is the latest date that the snapshot should have.
-	DueMs int64
 }
 
 // IsZero reports whether c changes nothing.
@@ -206,11 +204,10 @@ func (w *Writer) read(ctx context.Context, manifests []iceberg.Manifest) error {
 
 // forget keeps the entries of the newest manifests, which are the next to be
 // rewritten. Those of older hours would add up, with thousands of tables.
-// The base's stay too, since the commit may be made again while a part of the store hangs.
 func (w *Writer) forget() {
 	keep, room := map[string]bool{}, maxCachedEntries
-	for _, m := range slices.Concat(w.versions[0].manifests, w.versions[1].manifests) {
-		if n := len(w.entries[m.Object]); !keep[m.Object] && n <= room && m.MinHour >= iceberg.HourOf(w.versions[0].NewestMs)-1 {
+	for _, m := range w.versions[0].manifests {
+		if n := len(w.entries[m.Object]); n <= room && m.MinHour >= iceberg.HourOf(w.versions[0].NewestMs)-1 {
 			keep[m.Object], room = true, room-n
 		}
 	}

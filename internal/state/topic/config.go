@@ -23,7 +23,6 @@ const (
 	TableBloomColumns  = "table.bloom.columns"
 	TableColumns       = "table.columns"
 	TableLagMs         = "table.lag.ms"
-	TableLatest        = "table.latest"
 	MaxMessageBytes    = "max.message.bytes"
 )
 
@@ -63,9 +62,6 @@ var commonSettings = []Setting{
 	// journal/late-consumers.md.
 	{CompressionType, "producer", "How batches are compressed for consumers. Producers' codecs are not kept, so producer means the broker's --fetch-codec.", isCodec},
 	{DeleteRetentionMs, "86400000", "How long compaction keeps a tombstone after the events that it deletes have gone.", between(0, math.MaxInt64)},
-	// Keeps a habit or a slip from costing the only copy; there is no gain to measure. Off because Kafka's tools expect
-	// to delete topics and records. Set it for events that cannot be produced again. See journal/undelete.md.
-	{DeletionProtection, "false", "Refuses to delete the topic or its records, and any change by which events would go sooner.", isBool},
 	{"file.delete.delay.ms", "60000", noEffect, isNumber},
 	{"flush.messages", "1", noEffect, isNumber},
 	{"flush.ms", "0", noEffect, isNumber},
@@ -82,9 +78,6 @@ var commonSettings = []Setting{
 	{TableBloomColumns, "", "The columns that get bloom filters in merged files, parted by commas. A dot parts a struct from its field.", isBloomColumns},
 	{TableColumns, ColumnsAuto, "Where typed columns come from. auto: the registry's schema, or else the JSON itself; schema: only the registry; none: values are kept whole.", isColumns},
 	{TableLagMs, "15000", "How far the table may lag. Longer makes fewer, larger files.", between(15_000, 900_000)},
-	// Answers "what is each key now?" without reading the history. Off because a compactor then holds every key, and
-	// writes changed rows again every few seconds. Set it for positions, states and change capture. See journal/latest.md.
-	{TableLatest, "false", "Keeps each key's last row in the namespace latest.", isBool},
 	// Keeps rows for SQL after consumers are done with them; there is no measured gain. Off because it takes room, and
 	// DeleteRecords then deletes no rows. Set it if analysts need more history than consumers. No journal entry covers
 	// the choice; docs/use/retention.md does.
@@ -249,7 +242,7 @@ func (c Config) ValidateAfter(old Config) error {
 		return fmt.Errorf("%w: %s must be at least %s, since the table holds the stream's only copy",
 			ErrInvalidConfig, TableRetentionMs, RetentionMs)
 	}
-	return c.checkProtection(old)
+	return nil
 }
 
 // Value returns a setting, or its default.
@@ -323,9 +316,6 @@ func (c Config) HasTableRetention() bool {
 	_, set := c[TableRetentionMs]
 	return set
 }
-
-// KeepsLatest reports whether the topic has a table of each key's last row.
-func (c Config) KeepsLatest() bool { return c[TableLatest] == "true" }
 
 // TableLag is how far the table may be behind the stream.
 func (c Config) TableLag() time.Duration { return c.duration(TableLagMs) }

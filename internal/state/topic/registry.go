@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
@@ -52,7 +54,7 @@ type Registry struct {
 func Open(ctx context.Context, cat catalog.Reader, c *cluster.Cluster, log *slog.Logger) (*Registry, error) {
 	r := &Registry{catalog: cat, cluster: c, turn: make(chan struct{}, 1)}
 	r.current.Store(new(Set))
-	r.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: Keys, Sentinel: freeKey, Changes: changeLists, OnChange: func(items []catalog.Item) {
+	r.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: Keys, Sentinel: freeKey, OnChange: func(items []catalog.Item) {
 		set := r.Current().next(items)
 		if err := set.Damage(); err != nil {
 			log.Error("some topics cannot be read; the others are served", "error", err)
@@ -88,6 +90,32 @@ func (r *Registry) SyncTo(ctx context.Context, sentinel catalog.Item) error {
 	return r.Sync(ctx)
 }
 
+// Create makes a topic.
+func (r *Registry) Create(ctx context.Context, spec Spec) (*Topic, error) {
+	if err := spec.Validate(); err != nil {
+		return nil, err
+	}
+	t := &Topic{Name: spec.Name, ID: uuid.New(), Partitions: spec.Partitions, Config: maps.Clone(spec.Config), CreatedMs: time.Now().UnixMilli()}
+	user := limit.ClientOf(ctx).User
+	t.User = user
+	admit := r.admission(user, spec.Name)
+	return t, r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {
+		if err := s.CheckName(spec.Name); err != nil {
+			return nil, err
+		}
+		t.Table, t.Spans = s.tableName(spec.Name), make([]Span, 1)
+		// This also keeps a new topic from overwriting one that cannot be read.
+		if err := s.mayBeTaken(t.Table); err != nil {
+			return nil, err
+		}
+		if err := admit(s, 1, spec.Partitions); err != nil {
+			return nil, err
+		}
+		t.Spans[0], *free = allocate(*free, spec.Partitions, true)
+		return []catalog.Op{put(t)}, nil
+	})
+}
+
 // An admission refuses more topics and partitions than there is room for in s.
 type admission func(s *Set, topics, partitions int32) error
 
@@ -98,39 +126,40 @@ func (r *Registry) admission(user, name string) admission {
 		if s.free.roundedUp()+Cell(partitions) > endCell {
 			return fmt.Errorf("%w: this cluster has had as many partitions as it can ever have", limit.ErrExceeded)
 		}
-		if err := r.admit(s, user, name, topics, partitions); err != nil || spent {
+		topicsUsed, partitionsUsed := s.Usage()
+		if err := r.Limits.Admit(topicsUsed.Request(limit.Topics, user, name, int64(topics))); err != nil {
+			return err
+		}
+		if err := r.Limits.Admit(partitionsUsed.Request(limit.Partitions, user, name, int64(partitions))); err != nil || spent {
 			return err
 		}
 		// Deleting a topic does not give its lanes back, so creating is limited too.
-		err := r.spend(s, user, name, partitions)
-		spent = err == nil
+		spent = true
+		if s.free >= scarceCell {
+			// A few partitions can use up a whole lane.
+			return r.Limits.SpendScarce(user, name, int64(max(partitions, lane.Slots)))
+		}
+		return r.Limits.Spend(limit.NewPartitions, user, name, int64(partitions))
+	}
+}
+
+// Delete removes a topic. Its lanes, table and objects are left for the sweep.
+func (r *Registry) Delete(ctx context.Context, id ID) error {
+	if err := r.Limits.Pace(ctx, id.String()); err != nil {
 		return err
 	}
-}
-
-func (r *Registry) admit(s *Set, user, name string, topics, partitions int32) error {
-	topicsUsed, partitionsUsed := s.Usage()
-	if err := r.Limits.Admit(topicsUsed.Request(limit.Topics, user, name, int64(topics))); err != nil {
-		return err
-	}
-	return r.Limits.Admit(partitionsUsed.Request(limit.Partitions, user, name, int64(partitions)))
-}
-
-func (r *Registry) spend(s *Set, user, name string, partitions int32) error {
-	if s.free >= scarceCell {
-		// A few partitions can use up a whole lane.
-		return r.Limits.SpendScarce(user, name, int64(max(partitions, lane.Slots)))
-	}
-	return r.Limits.Spend(limit.NewPartitions, user, name, int64(partitions))
-}
-
-// CheckCanGrow returns an error if t's settings rule out more partitions.
-func (t *Topic) CheckCanGrow() error {
-	if !t.Config.KeepsLatest() {
-		return nil
-	}
-	return fmt.Errorf("%w: keys would move to other partitions, and latest would keep a row in each; to accept that, turn %s off for this change",
-		ErrInvalidPartitions, TableLatest)
+	return r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {
+		t := s.ByID(id)
+		if t == nil {
+			return nil, ErrNotFound
+		}
+		// The sweep keeps nothing for a lane without topics, not even its
+		// checkpoint, so such a lane must never get one again.
+		if tenants := s.Tenants(free.Lane()); len(tenants) == 1 && tenants[0].Topic == t {
+			*free = free.roundedUp()
+		}
+		return []catalog.Op{catalog.Delete(catalog.Key(namePrefix + t.Name)), catalog.Put(deletedKey, nil)}, nil
+	})
 }
 
 // Grow raises a topic's number of partitions to total.
@@ -139,9 +168,6 @@ func (r *Registry) Grow(ctx context.Context, id ID, total int32) error {
 	return r.update(ctx, id, func(s *Set, t *Topic, free *Cell) error {
 		if total <= t.Partitions || total > MaxPartitions {
 			return fmt.Errorf("%w: %s has %d, and can grow to at most %d", ErrInvalidPartitions, t.Name, t.Partitions, MaxPartitions)
-		}
-		if err := t.CheckCanGrow(); err != nil {
-			return err
 		}
 		if admit == nil {
 			admit = r.admission(cmp.Or(t.User, limit.ClientOf(ctx).User), t.Name)
@@ -193,7 +219,7 @@ func (r *Registry) update(ctx context.Context, id ID, edit func(s *Set, t *Topic
 	})
 }
 
-func put(t *Topic) catalog.Op { return catalog.Put(t.key(), topicFormat.Marshal(t)) }
+func put(t *Topic) catalog.Op { return catalog.Put(namePrefix+t.Name, topicFormat.Marshal(t)) }
 
 // awaitGuardGap waits until ops may be committed. If another node moves the guard
 // meanwhile, the commit conflicts, so the gap holds for the whole cluster.
@@ -212,14 +238,6 @@ func (r *Registry) noteRoundTrip(took time.Duration) {
 	r.roundTrips = append(r.roundTrips, took)
 	if len(r.roundTrips) > kept {
 		r.roundTrips = r.roundTrips[1:]
-	}
-}
-
-// changeTxn returns the transaction that makes ops the next change after s.
-func (s *Set) changeTxn(ops []catalog.Op, free Cell) catalog.Txn {
-	return catalog.Txn{
-		If:   []catalog.Cond{catalog.Unchanged(freeKey, s.changed)},
-		Then: slices.Concat(ops, changeLists.Note(s.changed, ops), []catalog.Op{catalog.Put(freeKey, freeFormat.Marshal(free))}),
 	}
 }
 
@@ -243,11 +261,14 @@ func (r *Registry) change(ctx context.Context, plan func(s *Set, free *Cell) ([]
 		}
 		free := s.free
 		ops, err := plan(s, &free)
-		if err != nil || len(ops) == 0 {
+		if err != nil {
 			return err
 		}
 		r.awaitGuardGap(ops)
-		_, err = r.cluster.Commit(ctx, cluster.NoObjects, s.changeTxn(ops, free))
+		_, err = r.cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
+			If:   []catalog.Cond{catalog.Unchanged(freeKey, s.changed)},
+			Then: append(ops, catalog.Put(freeKey, freeFormat.Marshal(free))),
+		})
 		if err == nil {
 			_ = r.Sync(ctx) // the change is made; at worst the watch brings it
 		}

@@ -1,7 +1,6 @@
 package topic
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -18,7 +17,7 @@ func (s *Set) CarryOver(later []catalog.Item) (topics []*Topic, items []catalog.
 	after := new(Set).next(later)
 	free := s.free
 	for _, item := range later {
-		t := cmp.Or(after.byName[strings.TrimPrefix(item.Key, namePrefix)], after.kept[item.Key])
+		t := after.byName[strings.TrimPrefix(item.Key, namePrefix)]
 		if t == nil {
 			continue
 		}
@@ -27,7 +26,7 @@ func (s *Set) CarryOver(later []catalog.Item) (topics []*Topic, items []catalog.
 			free = max(free, span.First+Cell(span.Count))
 		}
 	}
-	return after.WithDeleted().all, append(items, catalog.Item{Key: freeKey, Revision: max(s.changed, after.changed), Value: freeFormat.Marshal(free)})
+	return after.all, append(items, catalog.Item{Key: freeKey, Revision: max(s.changed, after.changed), Value: freeFormat.Marshal(free)})
 }
 
 // Revive is for a restore that finds events of partitions which s lacks. It returns t with so many

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/google/uuid"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/state/changelist"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -18,15 +18,11 @@ import (
 const (
 	prefix     = "topics/"
 	namePrefix = prefix + "name/"
-	// keptPrefix is followed by the id of a deleted topic that is not purged yet.
-	keptPrefix = prefix + "kept/"
 	// freeKey holds the first free cell. Every change rewrites it, so it also
 	// orders all changes, and tells cheaply whether there was one.
 	freeKey = prefix + "free"
-	// deletedKey is rewritten by every deletion, undeletion and purge. See Set.Guard.
+	// deletedKey is rewritten by every deletion. See Set.Guard.
 	deletedKey = prefix + "deleted"
-
-	changeLists = changelist.Chain("topics")
 )
 
 var (
@@ -58,16 +54,10 @@ type Set struct {
 	byID    map[ID]*Topic
 	byLane  map[lane.ID][]Tenant
 
-	// The deleted topics are only in these two. See undelete.go.
-	kept       map[string]*Topic // by key
-	keptByLane map[lane.ID][]Tenant
-
-	topicsUsed, partitionsUsed limit.Tally
-
 	free              Cell
 	changed, deletion catalog.Revision
-	revisions         map[string]catalog.Revision // by name, or for a deleted topic by key
-	unreadable        map[string]error            // by key
+	revisions         map[string]catalog.Revision
+	unreadable        map[string]error // by key
 }
 
 // A Tenant is a topic with its share of some lane.
@@ -89,6 +79,60 @@ func NewSet(items []catalog.Item) (*Set, error) {
 // ReadableSet is NewSet that does without the topics which cannot be read.
 func ReadableSet(items []catalog.Item) *Set { return new(Set).next(items) }
 
+// next decodes what it can of items. A topic that has not changed keeps its pointer.
+func (s *Set) next(items []catalog.Item) *Set {
+	n := &Set{
+		byName: map[string]*Topic{}, byClaim: map[string][]*Topic{}, byID: map[ID]*Topic{},
+		byLane: map[lane.ID][]Tenant{}, revisions: map[string]catalog.Revision{}, unreadable: map[string]error{},
+	}
+	for _, item := range items {
+		var err error
+		switch item.Key {
+		case freeKey:
+			n.changed = item.Revision
+			err = freeFormat.Unmarshal(item.Value, &n.free)
+		case deletedKey:
+			n.deletion = item.Revision
+		default:
+			err = n.take(item, s)
+		}
+		if err != nil {
+			n.markUnreadable(item.Key, err)
+		}
+	}
+	if n.unreadable[freeKey] != nil {
+		// Changes are refused, but every topic's lanes must still be served.
+		for id := range n.byLane {
+			n.free = max(n.free, Cell(id+1)*lane.Slots)
+		}
+	}
+	return n
+}
+
+// take adds the topic of an item, from the set before if it is the same.
+func (s *Set) take(item catalog.Item, before *Set) error {
+	name, isTopic := strings.CutPrefix(item.Key, namePrefix)
+	t := before.byName[name]
+	if !isTopic || t == nil || before.revisions[name] != item.Revision {
+		var err error
+		t, err = decodeTopic(item.Value)
+		if err != nil && !isTopic {
+			return nil // a later release may keep other things here
+		} else if err != nil {
+			return err
+		}
+	}
+	// A damaged key passes its value's checksum.
+	if item.Key != namePrefix+t.Name {
+		err := fmt.Errorf("%w: topic %s is under the key %q", envelope.ErrCorrupt, t.Name, item.Key)
+		s.markUnreadable(namePrefix+t.Name, err)
+		return err
+	}
+	s.revisions[name] = item.Revision
+	s.add(t)
+	return nil
+}
+
 func (s *Set) markUnreadable(key string, cause error) {
 	s.unreadable[key] = fmt.Errorf("%w %s: %w", ErrUnreadable, key, cause)
 }
@@ -109,11 +153,8 @@ func (s *Set) Unreadable(name string) error { return s.unreadable[namePrefix+nam
 // UnreadableKeys counts the keys that cannot be read.
 func (s *Set) UnreadableKeys() int { return len(s.unreadable) }
 
-// Lacks reports whether s is sure that no such topic exists. It may yet be undeleted.
-func (s *Set) Lacks(id ID) bool { return s.byID[id] == nil && len(s.unreadable) == 0 }
-
-// Gone reports whether s is sure that there is no such topic, and none to undelete.
-func (s *Set) Gone(id ID) bool { return s.Lacks(id) && s.DeletedByID(id) == nil }
+// Gone reports whether s is sure that there is no such topic.
+func (s *Set) Gone(id ID) bool { return s.byID[id] == nil && len(s.unreadable) == 0 }
 
 // decodeTopic refuses spans that do not hold exactly the topic's partitions,
 // since Place and Shares rely on that.
@@ -133,11 +174,28 @@ func decodeTopic(value []byte) (*Topic, error) {
 	return t, nil
 }
 
+func (s *Set) add(t *Topic) {
+	s.all = append(s.all, t)
+	s.byName[t.Name], s.byID[t.ID] = t, t
+	for _, name := range t.claims() {
+		s.byClaim[name] = append(s.byClaim[name], t)
+	}
+	for _, share := range t.Shares() {
+		s.byLane[share.Lane] = append(s.byLane[share.Lane], Tenant{t, share})
+	}
+}
+
 // All returns the topics in name order. The caller must not change the slice.
 func (s *Set) All() []*Topic { return s.all }
 
-// Usage counts the topics and their partitions. The caller must not change the result.
-func (s *Set) Usage() (topics, partitions limit.Tally) { return s.topicsUsed, s.partitionsUsed }
+// Usage counts the topics and their partitions.
+func (s *Set) Usage() (topics, partitions limit.Tally) {
+	for _, t := range s.all {
+		topics.Add(t.User, 1)
+		partitions.Add(t.User, int64(t.Partitions))
+	}
+	return topics, partitions
+}
 
 // ByName returns nil if there is no such topic.
 func (s *Set) ByName(name string) *Topic { return s.byName[name] }
@@ -147,11 +205,6 @@ func (s *Set) ByID(id ID) *Topic { return s.byID[id] }
 
 // Tenants returns the topics that have partitions in a lane.
 func (s *Set) Tenants(id lane.ID) []Tenant { return s.byLane[id] }
-
-// Owners is Tenants together with the deleted topics that are kept.
-func (s *Set) Owners(id lane.ID) []Tenant {
-	return append(slices.Clip(s.byLane[id]), s.keptByLane[id]...)
-}
 
 // Lanes returns a bound: every lane that was ever used has a lower ID.
 func (s *Set) Lanes() lane.ID { return (s.free + lane.Slots - 1).Lane() }
@@ -166,9 +219,7 @@ func (s *Set) DeadRuns() (runs []lane.IDs) {
 		return nil
 	}
 	first := lane.ID(0)
-	owned := slices.AppendSeq(s.LanesInUse(), maps.Keys(s.keptByLane))
-	slices.Sort(owned)
-	for _, end := range append(owned, s.free.Lane()) {
+	for _, end := range append(s.LanesInUse(), s.free.Lane()) {
 		end = min(end, s.free.Lane())
 		if first < end {
 			runs = append(runs, lane.IDs{First: first, End: end})
@@ -183,7 +234,7 @@ func (s *Set) DeadRuns() (runs []lane.IDs) {
 func (s *Set) CloseUnusedBand() (closed *Set, _ catalog.Txn, unused bool) {
 	unused = s.free != s.free.nextBand() && len(s.unreadable) == 0 && s.free.nextBand() < scarceCell
 	for _, id := range s.free.Lane().Band().Lanes() {
-		unused = unused && len(s.Owners(id)) == 0
+		unused = unused && len(s.byLane[id]) == 0
 	}
 	next := *s
 	next.free = s.free.nextBand()
@@ -195,23 +246,19 @@ func (s *Set) CloseUnusedBand() (closed *Set, _ catalog.Txn, unused bool) {
 
 // Dead reports whether a lane has no topic, and can never get one.
 func (s *Set) Dead(id lane.ID) bool {
-	return id < s.free.Lane() && len(s.byLane[id]) == 0 && len(s.keptByLane[id]) == 0 && len(s.unreadable) == 0
+	return id < s.free.Lane() && len(s.byLane[id]) == 0 && len(s.unreadable) == 0
 }
 
-// Vacated returns the slots of a lane whose topics were purged. Slots that
+// Vacated returns the slots of a lane whose topics were deleted. Slots that
 // are free in s are not among them, since s may be out of date.
 func (s *Set) Vacated(id lane.ID) lane.SlotSet {
 	if len(s.unreadable) > 0 {
 		return 0
 	}
-	slots := s.Unclaimed(id)
-	for _, owner := range s.keptByLane[id] {
-		slots &^= owner.Slots()
-	}
-	return slots
+	return s.Unclaimed(id)
 }
 
-// Unclaimed is Vacated together with the slots of topics that are deleted, or cannot be read.
+// Unclaimed is Vacated together with the slots of topics that cannot be read.
 func (s *Set) Unclaimed(id lane.ID) (slots lane.SlotSet) {
 	switch {
 	case id < s.free.Lane():
@@ -230,22 +277,14 @@ func (s *Set) Unclaimed(id lane.ID) (slots lane.SlotSet) {
 // deleted and created again, or bring a deleted topic's keys back.
 func (s *Set) Guard() catalog.Cond { return catalog.Unchanged(deletedKey, s.deletion) }
 
-// GuardRevision changes whenever the Guard does.
-func (s *Set) GuardRevision() catalog.Revision { return s.deletion }
-
 // Unchanged holds while t, which is of s, stays as it is. Expiry carries it, or
 // a stalled node could apply a retention that has been raised since.
 func (s *Set) Unchanged(t *Topic) catalog.Cond {
-	return catalog.Unchanged(t.key(), s.Revision(t))
+	return catalog.Unchanged(namePrefix+t.Name, s.revisions[t.Name])
 }
 
 // Revision returns the one that last changed t, which is of s.
-func (s *Set) Revision(t *Topic) catalog.Revision {
-	if t.Deleted != nil {
-		return s.revisions[t.key()]
-	}
-	return s.revisions[t.Name]
-}
+func (s *Set) Revision(t *Topic) catalog.Revision { return s.revisions[t.Name] }
 
 // A Change is one write of a topic's key.
 type Change struct {

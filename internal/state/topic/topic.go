@@ -40,20 +40,7 @@ type Topic struct {
 	Config     Config `json:"Config,omitempty"`
 	CreatedMs  int64  `json:"CreatedMs"`
 	User       string `json:"User,omitempty"` // who created it; earlier releases may have left it empty
-
-	Deleted   *Deletion `json:"Deleted,omitempty"`   // nil while it exists
-	Undeleted bool      `json:"Undeleted,omitempty"` // it has been deleted, and brought back
 }
-
-// key returns the one under which t is stored.
-func (t *Topic) key() string {
-	if t.Deleted != nil {
-		return keptKey(t.ID)
-	}
-	return namePrefix + t.Name
-}
-
-func keptKey(id ID) string { return keptPrefix + id.String() }
 
 // A Cell numbers the slots of all lanes in one row, lane after lane.
 type Cell uint64
@@ -153,9 +140,6 @@ func allocate(free Cell, count int32, mayShare bool) (Span, Cell) {
 
 var validName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
 
-// IsName reports whether a topic could be called so.
-func IsName(name string) bool { return validName.MatchString(name) && name != "." && name != ".." }
-
 // A Spec asks for a new topic.
 type Spec struct {
 	Name       string
@@ -165,7 +149,7 @@ type Spec struct {
 
 // Validate checks all that does not depend on other topics.
 func (s Spec) Validate() error {
-	if !IsName(s.Name) {
+	if !validName.MatchString(s.Name) || s.Name == "." || s.Name == ".." {
 		return fmt.Errorf("%w %q: use 1 to 249 letters, digits, dots, dashes and underscores", ErrInvalidName, s.Name)
 	}
 	if s.Partitions < 1 || s.Partitions > MaxPartitions {

@@ -62,8 +62,6 @@ type router struct {
 	roll    roll // only run uses it
 	// answered is when a call last succeeded.
 	answered atomic.Pointer[time.Time]
-	// unfit is why the last probe found no member, if that was for an etcd that is too old.
-	unfit atomic.Pointer[error]
 
 	mu     sync.Mutex
 	route  *route
@@ -85,9 +83,6 @@ func (r *router) pick(ctx context.Context) (*route, error) {
 	r.mu.Unlock()
 	select {
 	case <-ctx.Done():
-		if unfit := r.unfit.Load(); unfit != nil {
-			return nil, errors.Join(*unfit, ctx.Err())
-		}
 		return nil, errors.Join(errNoLeader, ctx.Err())
 	case <-r.open.Done():
 	case <-usable:
@@ -219,7 +214,6 @@ func (r *router) run() {
 		wait := probeRest
 		switch {
 		case best.member != nil:
-			r.unfit.Store(nil)
 			r.space.used.Store(best.status.DbSizeInUse)
 			r.space.quota.Store(best.status.DbSizeQuota)
 			if !r.staysWithLeader(best) {
@@ -233,11 +227,6 @@ func (r *router) run() {
 			if alarms := alarmsOf(best.status); len(alarms) > 0 {
 				warn("the catalog reports an alarm; see docs/operate/catalog.md", "alarms", strings.Join(alarms, "; "))
 			}
-		case answers == 0 && errors.Is(failure, errOldEtcd):
-			r.unfit.Store(&failure)
-			r.hold()
-			warn("cannot use the catalog", "error", failure)
-			wait = probeEvery
 		case answers > 0:
 			r.hold()
 		default:
@@ -289,7 +278,7 @@ func (r *router) probe(timeout time.Duration, options ...grpc.CallOption) (best 
 	replies := make(chan probeAnswer, len(r.members))
 	for _, m := range r.members {
 		wg.Go(func() {
-			status, err := m.status(ctx, options...)
+			status, err := pb.NewMaintenanceClient(m.conn).Status(ctx, &pb.StatusRequest{}, options...)
 			replies <- probeAnswer{m, status, err}
 		})
 	}
@@ -301,9 +290,7 @@ func (r *router) probe(timeout time.Duration, options ...grpc.CallOption) (best 
 	for range r.members {
 		a := <-replies
 		if a.status == nil {
-			if !errors.Is(failure, errOldEtcd) {
-				failure = a.err
-			}
+			failure = a.err
 			continue
 		}
 		heard = append(heard, a)

@@ -11,7 +11,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/tarnhq/tarn/internal/base/wake"
 )
@@ -86,8 +85,6 @@ func (e *Etcd) watchOn(ctx context.Context, member *etcdMember, usual *route, r 
 	for {
 		resp, err := stream.Recv()
 		switch {
-		case errors.Is(err, rpctypes.ErrGRPCCompacted):
-			return ErrCompacted
 		case err != nil:
 			return cmp.Or(context.Cause(ctx), err)
 		case supervised && resp.GetHeader().GetClusterId() != usual.etcdID:

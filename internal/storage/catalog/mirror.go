@@ -32,8 +32,6 @@ type MirrorConfig struct {
 	// Sentinel, if set, is a key in Range that every change to Range rewrites.
 	// It is then all that must be read to learn that nothing has changed.
 	Sentinel string
-	// Changes, if set beside Sentinel, spare a listing of Range after each change.
-	Changes ChangeLists
 	// Hint makes the copy follow the watch without reading. That spares the
 	// catalog a read by every node for every change. The price is that a lost
 	// event leaves the copy wrong until the next poll or Sync.
@@ -62,7 +60,6 @@ type Mirror struct {
 	mu      sync.Mutex // held while OnChange runs
 	read    View       // the last copy that was read
 	watched []Change   // of a Hint: what the watch has brought since
-	applied int        // how many of watched are in shown
 	shown   []Item
 }
 
@@ -170,16 +167,13 @@ func (m *Mirror) watch(ctx context.Context, changed chan<- struct{}) {
 // refresh brings the copy up to date and returns the revision that it is of.
 func (m *Mirror) refresh(ctx context.Context) (Revision, error) {
 	loaded := m.revision != 0
-	var probe View
 	if loaded && m.cfg.Sentinel != "" {
-		var err error
-		probe, err = m.probe(ctx)
-		if err != nil || probe.First(0).Revision == m.sentinel {
-			return probe.Revision, err
+		view, err := m.cat.Read(ctx, Latest, Range{Start: m.cfg.Sentinel, KeysOnly: true})
+		if err != nil || view.First(0).Revision == m.sentinel {
+			return view.Revision, err
 		}
 	}
-	heard := m.newestWatched()
-	view, err := m.readListed(ctx, probe)
+	view, err := m.readChanged(ctx)
 	if errors.Is(err, ErrCompacted) {
 		view, err = m.cat.Read(ctx, Latest, m.cfg.Range)
 	}
@@ -188,10 +182,6 @@ func (m *Mirror) refresh(ctx context.Context) (Revision, error) {
 	}
 	if view.Revision < m.revision {
 		return 0, errors.New("catalog: its revision has gone back; it was restored or replaced, so restart this node")
-	}
-	// The catalog was put back. What it has lost would hide all that is read until it reaches those revisions again.
-	if view.Revision < heard {
-		m.forgetWatched()
 	}
 
 	items := view.Ranges[0]
@@ -205,39 +195,21 @@ func (m *Mirror) refresh(ctx context.Context) (Revision, error) {
 	return view.Revision, nil
 }
 
-func (m *Mirror) newestWatched() (newest Revision) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, c := range m.watched {
-		newest = max(newest, c.Revision)
-	}
-	return newest
-}
-
-func (m *Mirror) forgetWatched() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.watched = nil
-	m.applied = 0
-}
-
 // show calls OnChange if the copy has changed. read is zero unless it is new.
 func (m *Mirror) show(read View) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	first := m.read.Revision == 0
-	items := m.shown
 	if read.Revision != 0 {
-		m.read, m.applied, items = read, 0, read.Ranges[0]
+		m.read = read
 	}
 	m.watched = slices.DeleteFunc(m.watched, func(c Change) bool { return c.Revision <= m.read.Revision })
-	news := m.watched[m.applied:]
-	m.applied = len(m.watched)
-	if len(news) > 0 {
+	items := m.read.Ranges[0]
+	if len(m.watched) > 0 {
 		items = slices.Clone(items)
 	}
-	for _, c := range news {
-		i, found := slices.BinarySearchFunc(items, c.Key, byKey)
+	for _, c := range m.watched {
+		i, found := slices.BinarySearchFunc(items, c.Key, func(it Item, key string) int { return strings.Compare(it.Key, key) })
 		if found {
 			items = slices.Delete(items, i, i+1)
 		}
@@ -285,7 +257,5 @@ func (m *Mirror) readChanged(ctx context.Context) (View, error) {
 	}
 	return view, nil
 }
-
-func byKey(it Item, key string) int { return strings.Compare(it.Key, key) }
 
 func sameWrite(a, b Item) bool { return a.Key == b.Key && a.Revision == b.Revision }

@@ -104,9 +104,6 @@ func Put(key string, value []byte) Op { return Op{keys: Key(key), value: value} 
 // Delete removes every key of r.
 func Delete(r Range) Op { return Op{keys: r, delete: true} }
 
-// Keys returns what op writes or deletes.
-func (op Op) Keys() Range { return op.keys }
-
 // Writes reports whether txn may write or delete a key of r.
 func (t Txn) Writes(r Range) bool {
 	for op := range t.ops() {

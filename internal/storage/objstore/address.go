@@ -6,12 +6,9 @@ import (
 	"strings"
 )
 
-// addresses returns those of the bucket. A cloud's own buckets have one name in all the world.
+// addresses returns those of the bucket. Amazon's buckets have one name in all the world.
 func (cfg S3Config) addresses() []string {
 	if len(cfg.Endpoints) == 0 {
-		if strings.Contains(cfg.Bucket, "://") {
-			return []string{cfg.Bucket}
-		}
 		return []string{"s3://" + cfg.Bucket}
 	}
 	var all []string
@@ -23,7 +20,7 @@ func (cfg S3Config) addresses() []string {
 				place = strings.TrimSuffix(rest, defaultPort)
 			}
 		}
-		all = append(all, place+"/"+strings.TrimPrefix(cfg.Bucket, "s3://"))
+		all = append(all, place+"/"+cfg.Bucket)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(all)))
 }

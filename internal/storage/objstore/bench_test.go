@@ -9,10 +9,7 @@ import (
 
 // BenchmarkSmallPut is mostly the client: the server only takes the bytes.
 func BenchmarkSmallPut(b *testing.B) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = io.Copy(io.Discard, r.Body)
-		confirmPut(w, r)
-	}))
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
 	defer server.Close()
 	s, err := NewS3(b.Context(), S3Config{Endpoints: []string{server.URL}, Bucket: "tarn", Region: "r", AccessKey: "a", SecretKey: "s"})
 	if err != nil {

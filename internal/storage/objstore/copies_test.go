@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // One of the store's twenty nodes hangs. With one endpoint, nothing tells which names are on it.
@@ -19,10 +21,10 @@ func TestAPutWithSeveralNamesPassesANodeThatHangs(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := &S3{hedger: newHedger(defaultPolicy, newMetrics(nil))}
 				for range endpoints {
-					s.endpoints = append(s.endpoints, &endpoint{client: new(s3Driver)})
+					s.endpoints = append(s.endpoints, &endpoint{client: new(s3.Client)})
 				}
 				var requests atomic.Int64
-				send := func(ctx context.Context, _ driver, name string) (string, error) {
+				send := func(ctx context.Context, _ *s3.Client, name string) (string, error) {
 					requests.Add(1)
 					if home(name, nodes) == hung {
 						return "", sleep(ctx, forever)

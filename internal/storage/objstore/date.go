@@ -51,11 +51,6 @@ func noteDate(ctx context.Context, date time.Time) {
 	}
 }
 
-func noteDateOf(ctx context.Context, reply http.Header) {
-	date, _ := http.ParseTime(reply.Get("Date")) // or else zero
-	noteDate(ctx, date)
-}
-
 // noteReply is noteDate for the outcome of one request to S3.
 func noteReply(ctx context.Context, output any, err error) {
 	if put, isPut := output.(*s3.PutObjectOutput); isPut && err == nil {
@@ -64,6 +59,7 @@ func noteReply(ctx context.Context, output any, err error) {
 	}
 	reply, answered := errors.AsType[*smithyhttp.ResponseError](err)
 	if answered && reply.HTTPStatusCode() == http.StatusNotFound {
-		noteDateOf(ctx, reply.Response.Header)
+		date, _ := http.ParseTime(reply.Response.Header.Get("Date"))
+		noteDate(ctx, date)
 	}
 }

@@ -26,6 +26,17 @@ func datesOf(t *testing.T, s Store) []time.Time {
 	return []time.Time{stored, sought}
 }
 
+func TestRepliesAreDated(t *testing.T) {
+	for name, open := range backends {
+		before := time.Now().Truncate(time.Second)
+		for _, date := range datesOf(t, open(t)) {
+			if date.Before(before) || date.After(time.Now()) {
+				t.Errorf("%s: a request after %v is dated %v", name, before, date)
+			}
+		}
+	}
+}
+
 func TestTheDateIsTheStoresOwnOrNone(t *testing.T) {
 	for header, want := range map[string]time.Time{
 		"Sat, 03 Feb 2001 04:05:06 GMT": time.Date(2001, 2, 3, 4, 5, 6, 0, time.UTC),

@@ -2,10 +2,23 @@ package objstore
 
 import (
 	"context"
-	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
+	"net/url"
+	"sync/atomic"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyauth "github.com/aws/smithy-go/auth"
+	smithyendpoints "github.com/aws/smithy-go/endpoints"
+	"github.com/aws/smithy-go/logging"
 )
 
 const (
@@ -16,53 +29,110 @@ const (
 
 // An endpoint is one address of the store. All of them answer for every object.
 type endpoint struct {
-	client driver
+	client *s3.Client
+	skew   atomic.Int64 // how far its clock was last seen ahead of ours
 	standing
 }
 
-// tuneTransport fits a transport to many small requests that race each other.
-func (cfg S3Config) tuneTransport(t *http.Transport) {
-	t.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
-	t.DialTLSContext = cfg.DialTLS
-	t.MaxIdleConns, t.MaxIdleConnsPerHost, t.MaxConnsPerHost = 0, maxIdleConns, 0
-	t.IdleConnTimeout = idleTimeout
-	t.DisableCompression = true
-	// Each cancelled attempt costs a connection. With a ticket, the next needs no certificates.
-	t.TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(0)
-	// A hedge must not share a connection with the request that it doubts.
-	t.TLSClientConfig.NextProtos = nil
-	t.Protocols = new(http.Protocols)
-	t.Protocols.SetHTTP1(true)
+func awsConfig(ctx context.Context, cfg S3Config) (aws.Config, error) {
+	if (cfg.AccessKey == "") != (cfg.SecretKey == "") {
+		return aws.Config{}, errors.New("objstore: give both an access key and a secret key, or neither")
+	}
+	httpClient := awshttp.NewBuildableClient().
+		WithDialerOptions(func(d *net.Dialer) { d.Timeout = dialTimeout }).
+		WithTransportOptions(func(t *http.Transport) {
+			t.MaxIdleConns, t.MaxIdleConnsPerHost, t.MaxConnsPerHost = 0, maxIdleConns, 0
+			t.IdleConnTimeout = idleTimeout
+			t.DisableCompression, t.DialTLSContext = true, cfg.DialTLS
+			// A hedge must not share a connection with the request that it doubts.
+			t.Protocols = new(http.Protocols)
+			t.Protocols.SetHTTP1(true)
+		})
+
+	base := aws.Config{
+		Region:      cfg.Region,
+		HTTPClient:  httpClient,
+		Credentials: credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""),
+	}
+	if cfg.Renew != nil {
+		base.Credentials = renewed(cfg.Renew)
+	} else if cfg.AccessKey == "" {
+		var err error
+		base, err = config.LoadDefaultConfig(ctx, config.WithRegion(cfg.Region), config.WithHTTPClient(httpClient))
+		if err != nil {
+			return aws.Config{}, fmt.Errorf("objstore: loading AWS settings: %w", err)
+		}
+	}
+	if base.Region == "" {
+		base.Region = "us-east-1"
+	}
+	return base, nil
 }
 
-// URLs returns where requests for the bucket go.
-func (cfg S3Config) URLs(ctx context.Context) ([]string, error) {
-	at, err := cfg.place()
-	if err != nil || len(at.endpoints) > 0 {
-		return at.endpoints, err
-	}
-	return amazonURLs(ctx, cfg)
-}
-
-func newEndpoints(ctx context.Context, cfg S3Config) (endpoints []*endpoint, _ error) {
-	at, err := cfg.place()
-	if cfg.AccessKey != "" {
-		err = cfg.NeedsS3("TARN_S3_ACCESS_KEY")
-	}
+func newEndpoints(ctx context.Context, cfg S3Config) ([]*endpoint, error) {
+	base, err := awsConfig(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
-	var drivers []driver
-	switch at.maker {
-	case google:
-		drivers, err = newGCSDrivers(ctx, cfg, at)
-	case azure:
-		drivers, err = newAzureDrivers(cfg, at)
-	case amazon:
-		drivers, err = newS3Drivers(ctx, cfg, at)
+	if len(cfg.Endpoints) == 0 {
+		return []*endpoint{{client: s3.NewFromConfig(base, leanClient)}}, nil
 	}
-	for _, d := range drivers {
-		endpoints = append(endpoints, &endpoint{client: d})
+	var endpoints []*endpoint
+	for _, address := range cfg.Endpoints {
+		if u, err := url.Parse(address); err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" {
+			return nil, fmt.Errorf("objstore: endpoint %q is not of the form http(s)://host[:port]", address)
+		}
+		client := s3.NewFromConfig(base, leanClient, func(o *s3.Options) {
+			o.BaseEndpoint, o.UsePathStyle, o.EndpointResolverV2 = &address, true, new(resolvedOnce)
+		})
+		endpoints = append(endpoints, &endpoint{client: client})
 	}
-	return endpoints, err
+	return endpoints, nil
+}
+
+// resolvedOnce spares each request the SDK's rules for finding an address, since
+// a client with a given address and one bucket always gets the same answer.
+type resolvedOnce struct {
+	answer atomic.Pointer[smithyendpoints.Endpoint]
+}
+
+func (r *resolvedOnce) ResolveEndpoint(ctx context.Context, params s3.EndpointParameters) (smithyendpoints.Endpoint, error) {
+	if r.answer.Load() == nil {
+		answer, err := s3.NewDefaultEndpointResolverV2().ResolveEndpoint(ctx, params)
+		if err != nil {
+			return answer, err
+		}
+		r.answer.Store(&answer)
+	}
+	// The SDK changes the ways to sign that it is given, so each request has its own.
+	shared := r.answer.Load()
+	own := smithyendpoints.Endpoint{URI: shared.URI, Headers: shared.Headers}
+	own.Properties.SetAll(&shared.Properties)
+	options, _ := smithyauth.GetAuthOptions(&shared.Properties)
+	copies := make([]*smithyauth.Option, len(options))
+	for i, o := range options {
+		copies[i] = &smithyauth.Option{SchemeID: o.SchemeID}
+		copies[i].IdentityProperties.SetAll(&o.IdentityProperties)
+		copies[i].SignerProperties.SetAll(&o.SignerProperties)
+	}
+	smithyauth.SetAuthOptions(&own.Properties, copies)
+	return own, nil
+}
+
+// leanClient turns off what race and Put do better: the SDK's retries, its
+// checksums, and the round trip that it spends before a large body.
+func leanClient(o *s3.Options) {
+	o.Retryer = aws.NopRetryer{}
+	o.RetryMaxAttempts = 0
+	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+	o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+	o.ContinueHeaderThresholdBytes = -1
+	o.Logger = logging.Nop{}
+	o.HTTPSignerV4 = skewedSigner{o.HTTPSignerV4}
+}
+
+// unsignedPayload saves a SHA-256 of the body. The signature covers the body's
+// CRC32C instead.
+func unsignedPayload(o *s3.Options) {
+	o.APIOptions = append(o.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 }

@@ -1,7 +1,6 @@
 package objstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,17 +37,6 @@ type Call struct {
 // call. do ignores the caller's context: a request that has left a node can
 // land at any later time.
 type Hook func(ctx context.Context, c Call, do func() error) error
-
-// Hang is what a Hook returns for a call to a part of the store that hangs, while the rest answers.
-func Hang(ctx context.Context, c Call) error {
-	if err := sleep(ctx, stuckAfter); err != nil {
-		return err
-	}
-	if watcher := stuckWatcherOf(ctx, c.Op); watcher != nil {
-		watcher.tell(c.Op)
-	}
-	return cmp.Or(sleep(ctx, callTimeout), context.DeadlineExceeded)
-}
 
 // Faults are the chances, from 0 to 1, that a call goes wrong in each way.
 type Faults struct {

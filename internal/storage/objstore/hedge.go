@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/tarnhq/tarn/internal/base/processors"
 )
 
 // Commits wait for PUTs in order, so one slow request delays every event behind
@@ -56,15 +54,6 @@ const (
 	largePatience = 3
 	// maxTwinBytes is where sending takes about as long as the wait that a twin shortens.
 	maxTwinBytes = 8 << 20
-
-	// A node that waits for processors is itself the cause of most slow calls. It sends no
-	// twins, and no hedge before this many times the nominal time.
-	crowdedNominals = 2
-
-	// An attempt that has lost gets lingerTime to end by itself, if it has no more than
-	// lingerBytes left to move. A new connection would cost more.
-	lingerTime  = 300 * time.Millisecond
-	lingerBytes = 16 << 10
 )
 
 // A policy says when a call starts another attempt beside a slow one.
@@ -91,16 +80,12 @@ var errOverdue = errors.New("no answer in time")
 
 // A hedger holds what all calls to one store share.
 type hedger struct {
-	policy   policy
-	metrics  *metrics
-	latency  latencies
-	strain   strain
-	uplink   uplink
-	downlink downlink
-	queue    *queue
-	stuck    *stuckness
-	// hasConnections says that to cancel an attempt closes one.
-	hasConnections bool
+	policy  policy
+	metrics *metrics
+	latency latencies
+	strain  strain
+	uplink  uplink
+	queue   *queue
 
 	hedges, replacements budget
 	bulkHedges           byteBudget
@@ -119,7 +104,7 @@ func (h *hedger) longQueue() bool {
 
 // payForHedge reports whether a call that has had so many hedges may have one more.
 func (h *hedger) payForHedge(c *call, before int) bool {
-	queued := h.longQueue() || h.uplink.explains(c) || c.background && h.downlink.holdsUp(c)
+	queued := h.longQueue() || h.uplink.explains(c)
 	if queued || c.bulk && h.bulkHedges.overdrawn() || !h.hedges.spend(before) {
 		return false
 	}
@@ -135,7 +120,7 @@ func (h *hedger) mayReplace() bool {
 
 func newHedger(p policy, m *metrics) *hedger {
 	return &hedger{
-		policy: p, metrics: m, queue: newQueue(), stuck: newStuckness(), retries: newRetryBudget(),
+		policy: p, metrics: m, queue: newQueue(), retries: newRetryBudget(),
 		freeReplacements: rate.NewLimiter(rate.Every(freeReplacementEvery), 1),
 	}
 }
@@ -189,13 +174,11 @@ type attempt struct {
 // A call is what race knows about one call.
 type call struct {
 	class
-	bytes      int64 // that an attempt is expected to move
-	bulk       bool  // its hedges are paid for in bytes too
-	began      time.Time
-	attempts   int
-	failures   int
-	background bool   // no client waits for it
-	winner     reason // once it has succeeded
+	bytes    int64 // that an attempt is expected to move
+	bulk     bool  // its hedges are paid for in bytes too
+	began    time.Time
+	failures int
+	winner   reason // once it has succeeded
 }
 
 func (c *call) isSlow() bool { return time.Since(c.began) > troubledNominals*nominal(c.bytes) }
@@ -218,11 +201,10 @@ func race[T any](ctx context.Context, h *hedger, op Op, size int64, send func(co
 	defer func() { h.metrics.called(op, time.Since(asked), err) }()
 	large := h.bulkHedges.noteCall(size)
 	c := &call{class: classOf(op, size), bytes: size, bulk: large && priorityOf(ctx) == background, began: asked}
-	c.background = priorityOf(ctx) == background
 
 	switch priority := priorityOf(ctx); {
 	case priority != background:
-		room := h.strain.begin(asked) && !processors.Crowded() && !h.downlink.holdsUp(c)
+		room := h.strain.begin(asked)
 		wantsTwin := priority == urgent && size <= maxTwinBytes
 		c.twinned = wantsTwin && room
 		if op == OpPut {
@@ -248,13 +230,7 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*transfer)
 	defer cancel()
 
-	sending, endAttempts := context.WithCancel(context.WithoutCancel(ctx))
-	defer func() { h.endLosers(c, endAttempts) }()
-
 	patience := h.latency.slow(c, h.policy)
-	if processors.Crowded() {
-		patience = max(patience, crowdedNominals*nominal(c.bytes))
-	}
 	maxRunning := 1 + h.policy.maxHedges
 	if priorityOf(ctx) != background && c.bytes <= maxTwinBytes {
 		maxRunning += h.policy.foregroundHedges
@@ -273,25 +249,24 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 		why   reason
 	}
 	var (
-		none            T
-		results         = make(chan result, maxRunning)
-		next            = time.NewTimer(patience)
-		running         int
-		hedges, retries int
-		retried         time.Time // when the last retry began
-		retryDue        bool      // whether next is a back-off, rather than a hedge
-		lastErr         = errors.New("no answer")
-		watcher         = stuckWatcherOf(ctx, c.op)
+		none             T
+		results          = make(chan result, maxRunning)
+		next             = time.NewTimer(patience)
+		started, running int
+		hedges, retries  int
+		retried          time.Time // when the last retry began
+		retryDue         bool      // whether next is a back-off, rather than a hedge
+		lastErr          = errors.New("no answer")
 	)
 	defer next.Stop()
 	launch := func(why reason) {
 		h.metrics.sent(c.op, why, c.bytes)
-		a := attempt{number: c.attempts, why: why, detours: hedges + retries, late: patience}
+		a := attempt{number: started, why: why, detours: hedges + retries, late: patience}
 		go func() {
-			value, err := try(sending, h, transfer, func(ctx context.Context) (T, error) { return send(ctx, a) })
+			value, err := try(ctx, h, transfer, func(ctx context.Context) (T, error) { return send(ctx, a) })
 			results <- result{value, err, why}
 		}()
-		c.attempts++
+		started++
 		running++
 		retryDue = false
 		next.Reset(patience)
@@ -324,10 +299,6 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 				c.failures++
 			}
 		case <-next.C:
-			if watcher != nil && h.stuck.finds(c, patience, watcher) {
-				watcher.tell(c.op)
-				watcher = nil
-			}
 			// An attempt is ended for being overdue only once its replacement is paid for.
 			paid := errors.Is(lastErr, errOverdue)
 			switch {
@@ -348,20 +319,9 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 				next.Reset(patience)
 			}
 		case <-ctx.Done():
-			return none, fmt.Errorf("%w after %d attempts: %w", ctx.Err(), c.attempts, lastErr)
+			return none, fmt.Errorf("%w after %d attempts: %w", ctx.Err(), started, lastErr)
 		}
 	}
-}
-
-// endLosers cancels the attempts that a call leaves behind.
-func (h *hedger) endLosers(c *call, cancel func()) {
-	sent := c.op == OpPut && c.twinned // both began together
-	small := c.bytes > 0 && c.bytes <= lingerBytes
-	if h.hasConnections && c.attempts > 1 && c.winner != "" && (sent || small) {
-		time.AfterFunc(lingerTime, cancel)
-		return
-	}
-	cancel()
 }
 
 // succeeded learns from a call, and from which of its attempts has won.
@@ -378,7 +338,6 @@ func (h *hedger) succeeded(c *call) {
 		earned++
 	}
 	h.hedges.earn(earned)
-	h.stuck.succeeded(c)
 	h.retries.note(c.winner, true)
 	if c.failures == 0 {
 		h.latency.observe(c, time.Since(c.began))

@@ -12,7 +12,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/sts"
-	ststypes "github.com/aws/aws-sdk-go-v2/service/sts/types"
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
@@ -35,12 +34,11 @@ type Keys struct {
 
 // LenderConfig is what a Lender needs.
 type LenderConfig struct {
-	// Store has the keys that ask, and the bucket.
+	// Store has the keys that ask, and the bucket. Its Endpoints are those of the
+	// Security Token Service; none means Amazon's.
 	Store S3Config
-	// STSEndpoint is where the Security Token Service is, if not at the store's endpoints or at Amazon.
-	STSEndpoint string
-	Role        string // the ARN of a role that can read the bucket
-	Life        time.Duration
+	Role  string // the ARN of a role that can read the bucket
+	Life  time.Duration
 }
 
 // A Lender gets keys that can read one folder of the bucket for a short time.
@@ -61,10 +59,6 @@ type loan struct {
 
 // NewLender sends no request.
 func NewLender(ctx context.Context, cfg LenderConfig) (*Lender, error) {
-	if err := cfg.Store.NeedsS3("--engine-role"); err != nil {
-		return nil, err
-	}
-	cfg.Store.Bucket = strings.TrimPrefix(cfg.Store.Bucket, "s3://")
 	arn := strings.Split(cfg.Role, ":")
 	if len(arn) < 6 || arn[0] != "arn" {
 		return nil, fmt.Errorf("objstore: the role %q is not of the form arn:aws:iam::ACCOUNT:role/NAME", cfg.Role)
@@ -102,19 +96,19 @@ func (l *Lender) assumeRole(ctx context.Context, who borrower) (Keys, error) {
 	if !strings.HasSuffix(who.folder, "/") || strings.ContainsAny(who.folder, "*?$") {
 		return Keys{}, errors.New("a policy for it would cover other objects")
 	}
+	policy, _ := json.Marshal(map[string]any{"Version": "2012-10-17", "Statement": []map[string]any{{ // of strings
+		"Effect":   "Allow",
+		"Action":   []string{"s3:GetObject"},
+		"Resource": []string{fmt.Sprintf("arn:%s:s3:::%s/%s*", l.partition, l.cfg.Store.Bucket, who.folder)},
+	}}})
 	name := "tarn-" + notInSessionName.ReplaceAllString(who.user, "_")
 	input := &sts.AssumeRoleInput{
 		RoleArn: &l.cfg.Role, RoleSessionName: new(name[:min(len(name), maxSessionName)]),
-		Policy: l.policy(who.folder, l.cfg.Store.isAtAmazon()), DurationSeconds: new(int32(l.cfg.Life.Seconds())),
+		Policy: new(string(policy)), DurationSeconds: new(int32(l.cfg.Life.Seconds())),
 	}
 	backoff := retry.NewExponentialJitterBackoff(lendMaxBackoff)
 	for attempt := 1; ; attempt++ {
 		keys, err := l.try(ctx, input, attempt)
-		if _, tooLarge := errors.AsType[*ststypes.PackedPolicyTooLargeException](err); tooLarge {
-			// The tags of EKS Pod Identity take most of the room. Most buckets can do with the shorter policy.
-			input.Policy = l.policy(who.folder, false)
-			err = fmt.Errorf("%w; with EKS Pod Identity, turn off the association's session tags", err)
-		}
 		if err == nil || attempt == lendAttempts {
 			return keys, err
 		}
@@ -124,46 +118,16 @@ func (l *Lender) assumeRole(ctx context.Context, who borrower) (Keys, error) {
 	}
 }
 
-// policy narrows the role to one folder. withKMS keeps its right to have S3 decrypt what it reads.
-func (l *Lender) policy(folder string, withKMS bool) *string {
-	statements := []map[string]any{{
-		"Effect":   "Allow",
-		"Action":   []string{"s3:GetObject"},
-		"Resource": []string{fmt.Sprintf("arn:%s:s3:::%s/%s*", l.partition, l.cfg.Store.Bucket, folder)},
-	}}
-	if withKMS {
-		statements = append(statements, map[string]any{
-			"Effect":    "Allow",
-			"Action":    "kms:Decrypt",
-			"Resource":  "*",
-			"Condition": map[string]any{"StringLike": map[string]string{"kms:ViaService": "s3.*.amazonaws.com"}},
-		})
-	}
-	policy, _ := json.Marshal(map[string]any{"Version": "2012-10-17", "Statement": statements}) // of strings
-	return new(string(policy))
-}
-
-// isAtAmazon tells S3 from its imitations, which may refuse a policy that names another service.
-func (cfg S3Config) isAtAmazon() bool {
-	return len(cfg.Endpoints) == 0 || strings.Contains(cfg.Endpoints[0], ".amazonaws.com")
-}
-
 // try takes the endpoints in turn, which the SDK's own retries would not.
 func (l *Lender) try(ctx context.Context, input *sts.AssumeRoleInput, attempt int) (Keys, error) {
 	ctx, cancel := context.WithTimeout(ctx, lendAttemptTimeout)
 	defer cancel()
-	began := time.Now()
 	out, err := sts.NewFromConfig(l.base, func(o *sts.Options) {
 		o.Retryer = aws.NopRetryer{}
-		if l.cfg.STSEndpoint != "" {
-			o.BaseEndpoint = &l.cfg.STSEndpoint
-		} else if endpoints := l.cfg.Store.Endpoints; len(endpoints) > 0 {
+		if endpoints := l.cfg.Store.Endpoints; len(endpoints) > 0 {
 			o.BaseEndpoint = &endpoints[(attempt-1)%len(endpoints)]
 		}
 	}).AssumeRole(ctx, input)
-	if own, temporary := l.base.Credentials.(awsKeys); temporary && isExpiry(err) {
-		own.refused(began)
-	}
 	if err != nil {
 		return Keys{}, err
 	}
@@ -172,4 +136,15 @@ func (l *Lender) try(ctx context.Context, input *sts.AssumeRoleInput, attempt in
 		return Keys{}, errors.New("the answer has no temporary keys")
 	}
 	return Keys{aws.ToString(c.AccessKeyId), aws.ToString(c.SecretAccessKey), *c.SessionToken, aws.ToTime(c.Expiration)}, nil
+}
+
+// renewed gives the SDK keys that it asks for again when half of their time is gone.
+func renewed(get func(context.Context) (Keys, error)) aws.CredentialsProvider {
+	return aws.NewCredentialsCache(aws.CredentialsProviderFunc(func(ctx context.Context) (aws.Credentials, error) {
+		keys, err := get(ctx)
+		return aws.Credentials{
+			AccessKeyID: keys.AccessKey, SecretAccessKey: keys.SecretKey, SessionToken: keys.Token,
+			CanExpire: true, Expires: time.Now().Add(time.Until(keys.Expires) / 2),
+		}, err
+	}))
 }

@@ -34,9 +34,6 @@ type Store interface {
 	// Addresses returns the names by which this Store reaches its bucket. They
 	// are all that tells a bucket from a complete copy of it.
 	Addresses() []string
-
-	// Log returns the LogStore that this Store is or wraps, or nil if it has no log buckets.
-	Log() *LogStore
 }
 
 // A Range is a part of an object.
@@ -57,6 +54,4 @@ func (r Range) valid() bool {
 type Object struct {
 	Name string
 	Size int64
-	// Thin says that only one log bucket listed it, so it may be lost with that. See Preserve.
-	Thin bool
 }

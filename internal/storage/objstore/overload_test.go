@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // A busyStore works through its queue in order, including what nobody waits for any more.
@@ -210,7 +212,7 @@ func TestSlowEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &S3{hedger: newHedger(defaultPolicy, newMetrics(nil))}
 		for range 4 {
-			s.endpoints = append(s.endpoints, &endpoint{client: new(s3Driver)})
+			s.endpoints = append(s.endpoints, &endpoint{client: new(s3.Client)})
 		}
 		// share makes 100 calls a second, and returns how many first tried endpoint 0.
 		share := func(extra time.Duration) float64 {
@@ -220,7 +222,7 @@ func TestSlowEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 			for i := range calls {
 				wg.Go(func() {
 					var tried atomic.Bool
-					_, _ = request(t.Context(), s, OpGet, fmt.Sprint(i), 0, func(ctx context.Context, c driver) (any, error) {
+					_, _ = request(t.Context(), s, OpGet, fmt.Sprint(i), 0, func(ctx context.Context, c *s3.Client) (any, error) {
 						first := !tried.Swap(true)
 						wait := 70*ms + rand.N(60*ms)
 						if c == s.endpoints[0].client {
@@ -257,9 +259,9 @@ func TestNoCallWaitsForASlowEndpoint(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := &S3{hedger: newHedger(defaultPolicy, newMetrics(nil))}
-				s.endpoints = []*endpoint{{client: new(s3Driver)}, {client: new(s3Driver)}}
+				s.endpoints = []*endpoint{{client: new(s3.Client)}, {client: new(s3.Client)}}
 				const delay = 6 * time.Second
-				send := func(ctx context.Context, to driver) (any, error) {
+				send := func(ctx context.Context, to *s3.Client) (any, error) {
 					if to == s.endpoints[0].client {
 						return nil, sleep(ctx, c.usual+delay)
 					}

@@ -1,32 +1,43 @@
 package objstore
 
 import (
+	"bytes"
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"iter"
 	"net"
+	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/prometheus/client_golang/prometheus"
 )
+
+// maxDeleteNames is S3's limit for one bulk delete.
+const maxDeleteNames = 1000
 
 // S3Config says where a bucket is.
 type S3Config struct {
 	// Endpoints are URLs that each serve the whole bucket, in path style.
-	// None means the maker's own.
+	// None means Amazon S3.
 	Endpoints []string
 	// Aliases are further names for Endpoints, which are never dialled. See Store.Addresses.
 	Aliases []string
-	// Bucket is the name of one in S3, or gs://NAME, or abfss://CONTAINER@ACCOUNT.dfs.core.windows.net.
-	Bucket string
-	Region string
+	Bucket  string
+	Region  string
 
-	// LogBuckets are none or three, and Zone is this node's. Only Open looks at them.
-	LogBuckets []LogBucketConfig
-	Zone       string
-
-	// Without keys, credentials come from the standard chain of the maker's SDK.
+	// Without keys, credentials come from the AWS SDK's standard chain.
 	AccessKey, SecretKey string
 	// Renew, if set, is asked for temporary keys, and again before they expire.
 	Renew func(context.Context) (Keys, error)
@@ -36,40 +47,51 @@ type S3Config struct {
 	Registerer prometheus.Registerer
 }
 
-// S3 is a Store on S3, or through another driver on its like at Google or Azure. Every call retries and hedges by itself, and
+// S3 is a Store on any S3 endpoint. Every call retries and hedges by itself, and
 // fails only when its context ends, when the store refuses it for good, or after
 // half a minute (more for a large object) without a success.
 type S3 struct {
+	bucket    string
 	addresses []string
 	endpoints []*endpoint
 	hedger    *hedger
-	throttles throttles
-	deletes   *deletePace
-	unordered bool // it is a log bucket, whose LogStore sorts its listings
 
 	callsSinceTrial atomic.Int64
 }
 
 // NewS3 returns a Store for the bucket. It sends no request.
 func NewS3(ctx context.Context, cfg S3Config) (*S3, error) {
+	if cfg.Bucket == "" {
+		return nil, errors.New("objstore: no bucket is named")
+	}
 	endpoints, err := newEndpoints(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
-	s := &S3{addresses: cfg.addresses(), endpoints: endpoints, hedger: newHedger(defaultPolicy, newMetrics(cfg.Registerer))}
-	s.deletes = newDeletePace()
-	s.hedger.hasConnections = true
+	s := &S3{bucket: cfg.Bucket, addresses: cfg.addresses(), endpoints: endpoints, hedger: newHedger(defaultPolicy, newMetrics(cfg.Registerer))}
 	s.reportState(cfg.Registerer)
 	return s, nil
 }
 
-// Put implements Store. The server checks the body against a checksum.
+// Put implements Store. The server checks the body against a CRC32C.
 func (s *S3) Put(ctx context.Context, name string, data []byte) error {
-	checksum := s.endpoints[0].client.checksum(data)
+	sum := crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
+	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
 	size := int64(len(data))
 	choice := choiceOf(ctx, name)
-	stored, err := requestAny(ctx, s, OpPut, choice, size, func(ctx context.Context, d driver, name string) (string, error) {
-		return name, d.put(ctx, name, data, checksum)
+	stored, err := requestAny(ctx, s, OpPut, choice, size, func(ctx context.Context, c *s3.Client, name string) (string, error) {
+		out, err := c.PutObject(ctx, &s3.PutObjectInput{
+			Bucket:         &s.bucket,
+			Key:            &name,
+			Body:           bytes.NewReader(data),
+			ContentLength:  &size,
+			ChecksumCRC32C: &checksum,
+		}, unsignedPayload)
+		noteReply(ctx, out, err)
+		if err != nil {
+			return "", err
+		}
+		return name, checkStored(out, checksum)
 	})
 	if err != nil {
 		return fmt.Errorf("put %s: %w", name, err)
@@ -79,14 +101,27 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 	return nil
 }
 
+// checkStored returns nil if the reply to a PUT comes from a store that has the
+// object. A bare 200 may come from a proxy that has passed nothing on.
+func checkStored(out *s3.PutObjectOutput, checksum string) error {
+	echoed := aws.ToString(out.ChecksumCRC32C)
+	switch {
+	case echoed != "" && echoed != checksum:
+		return fmt.Errorf("the store has checksum %s for a body with %s", echoed, checksum)
+	case echoed == "" && aws.ToString(out.ETag) == "":
+		return errors.New("the reply has neither an ETag nor a checksum, so the object may not be stored")
+	}
+	return nil
+}
+
 // ErrUnordered means that the store does not list names in order. Garbage collection and
 // the check that a catalog belongs to its bucket both rely on that order.
-var ErrUnordered = errors.New("objstore: the listing is not in name order; such a bucket, as for example an S3 directory bucket, can only be one of the --log-buckets")
+var ErrUnordered = errors.New("objstore: the listing is not in name order; Tarn cannot use such a bucket, as for example an S3 directory bucket")
 
 // checkOrder returns nil if each name of a page comes after the one before, beginning with last.
-func checkOrder(last string, page []Object) error {
+func checkOrder(last string, page []types.Object) error {
 	for _, o := range page {
-		name := o.Name
+		name := aws.ToString(o.Key)
 		if name <= last {
 			return fmt.Errorf("%w: %q follows %q", ErrUnordered, name, last)
 		}
@@ -98,70 +133,103 @@ func checkOrder(last string, page []Object) error {
 // List implements Store. It checks a whole page before it yields any of it, since
 // a caller may stop at the first name.
 func (s *S3) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
-	fetch := func(token *string, last string) (page, error) {
-		return request(ctx, s, OpList, prefix, 0, func(ctx context.Context, d driver) (page, error) {
-			found, err := d.list(ctx, prefix, token)
+	page := func(token *string, last string) (*s3.ListObjectsV2Output, error) {
+		return request(ctx, s, OpList, prefix, 0, func(ctx context.Context, c *s3.Client) (*s3.ListObjectsV2Output, error) {
+			out, err := c.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, ContinuationToken: token})
 			if err != nil {
-				return page{}, err
+				return nil, err
 			}
-			if err := checkOrder(last, found.objects); err != nil && !s.unordered {
-				return page{}, finalError{err}
+			// The SDK takes a body that ends early for an empty listing.
+			if out.IsTruncated == nil || *out.IsTruncated && out.NextContinuationToken == nil {
+				return nil, errors.New("the listing does not say where it ends")
 			}
-			return found, nil
+			if err := checkOrder(last, out.Contents); err != nil {
+				return nil, finalError{err}
+			}
+			return out, nil
 		})
 	}
 	return func(yield func(Object, error) bool) {
 		var token *string
 		var last string
 		for {
-			found, err := fetch(token, last)
+			out, err := page(token, last)
 			if err != nil {
 				yield(Object{}, fmt.Errorf("list %s: %w", prefix, err))
 				return
 			}
-			for _, o := range found.objects {
-				last = o.Name
-				if !yield(o, nil) {
+			for _, o := range out.Contents {
+				last = aws.ToString(o.Key)
+				if !yield(Object{Name: last, Size: aws.ToInt64(o.Size)}, nil) {
 					return
 				}
 			}
-			if found.next == "" {
+			if !*out.IsTruncated {
 				return
 			}
-			token = &found.next
+			token = out.NextContinuationToken
 		}
 	}
 }
 
+// Delete implements Store.
+func (s *S3) Delete(ctx context.Context, names ...string) error {
+	// Stores differ on whether they confirm a repeated name twice.
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	for batch := range slices.Chunk(names, maxDeleteNames) {
+		objects := make([]types.ObjectIdentifier, len(batch))
+		for i, name := range batch {
+			objects[i].Key = &name
+		}
+		_, err := request(ctx, s, OpDelete, batch[0], 0, func(ctx context.Context, c *s3.Client) (*s3.DeleteObjectsOutput, error) {
+			out, err := c.DeleteObjects(ctx, &s3.DeleteObjectsInput{
+				Bucket: &s.bucket,
+				Delete: &types.Delete{Objects: objects},
+			})
+			if err != nil {
+				return nil, err
+			}
+			return out, checkDeleted(out, len(batch))
+		})
+		if err != nil {
+			return fmt.Errorf("delete %s and %d more: %w", batch[0], len(batch)-1, err)
+		}
+	}
+	return nil
+}
+
+// checkDeleted returns nil if the reply to a bulk delete confirms every name. Failures come inside
+// a 200: of single names, or of the whole request, whose error document the SDK reads as an empty result.
+func checkDeleted(out *s3.DeleteObjectsOutput, names int) error {
+	if len(out.Errors) > 0 {
+		e := out.Errors[0]
+		return fmt.Errorf("%s: %s: %s", aws.ToString(e.Key), aws.ToString(e.Code), aws.ToString(e.Message))
+	}
+	if len(out.Deleted) < names {
+		return fmt.Errorf("the reply confirms only %d of %d deletions", len(out.Deleted), names)
+	}
+	return nil
+}
+
 // request races send over the endpoints.
-func request[T any](ctx context.Context, s *S3, op Op, name string, size int64, send func(context.Context, driver) (T, error)) (T, error) {
-	return requestAny(ctx, s, op, onlyName(name), size, func(ctx context.Context, d driver, _ string) (T, error) { return send(ctx, d) })
+func request[T any](ctx context.Context, s *S3, op Op, name string, size int64, send func(context.Context, *s3.Client) (T, error)) (T, error) {
+	return requestAny(ctx, s, op, onlyName(name), size, func(ctx context.Context, c *s3.Client, _ string) (T, error) { return send(ctx, c) })
 }
 
 // requestAny is request for attempts that may each have another name.
-func requestAny[T any](ctx context.Context, s *S3, op Op, choice *nameChoice, size int64, send func(context.Context, driver, string) (T, error)) (T, error) {
-	var none T
-	throttle := s.throttles.of(op, choice.names[0])
-	ctx, err := throttle.admit(ctx)
-	if err != nil {
-		return none, err
-	}
+func requestAny[T any](ctx context.Context, s *S3, op Op, choice *nameChoice, size int64, send func(context.Context, *s3.Client, string) (T, error)) (T, error) {
 	s.callsSinceTrial.Add(1)
 	contest := &contest{s: s}
 	return race(ctx, s.hedger, op, size, func(ctx context.Context, a attempt) (T, error) {
 		growStack(0)
-		if a.number > 0 {
-			if err := throttle.await(ctx); err != nil {
-				return none, err
-			}
-		}
 		name := choice.next(s.endpoints)
 		if len(choice.names) > 1 {
 			a.detours = 0 // the new name is its detour
 		}
 		entry := contest.enter(a, name)
-		value, err := send(ctx, entry.endpoint.client, name)
-		throttle.note(err)
+		value, err := sendSigned(ctx, entry.endpoint, func(ctx context.Context, c *s3.Client) (T, error) { return send(ctx, c, name) })
+		entry.endpoint.renewIfExpired(err)
+		err = classify(err)
 		_, final := errors.AsType[finalError](err)
 		switch {
 		case a.why == whyProbe: // it has no rival
@@ -181,4 +249,37 @@ func requestAny[T any](ctx context.Context, s *S3, op Op, choice *nameChoice, si
 func growStack(i int) byte {
 	var room [40 << 10]byte
 	return room[i]
+}
+
+// classify marks the errors that are not worth another attempt.
+func classify(err error) error {
+	api, ok := errors.AsType[smithy.APIError](err)
+	if !ok {
+		return err
+	}
+	switch api.ErrorCode() {
+	case "NoSuchKey": // and no other 404: a missing bucket or a stray proxy says nothing about the object
+		return finalError{ErrNotFound}
+	case "InvalidRange":
+		return finalError{ErrRange}
+	case "RequestTimeout", "BadDigest", "IncompleteBody", expiredCode, refreshCode, "OperationAborted", skewedCode:
+		return err
+	}
+	if isThrottling(api.ErrorCode()) {
+		return err
+	}
+	if response, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
+		status := response.HTTPStatusCode()
+		if status >= 300 && status < 500 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests {
+			return finalError{err}
+		}
+	}
+	return err
+}
+
+// isThrottling reports whether an error code asks for fewer requests. Some come with
+// status 400, as when S3 passes on a refusal of its key service under that service's prefix.
+func isThrottling(code string) bool {
+	_, throttled := retry.DefaultThrottleErrorCodes[strings.TrimPrefix(code, "KMS.")]
+	return throttled
 }

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/tarnhq/tarn/internal/base/headroom"
 )
 
 // A large read is made of parts, so that a hedge or a retry repeats only one of
@@ -81,28 +81,28 @@ func (s *S3) get(ctx context.Context, name string, r Range) ([]byte, error) {
 // getPart returns as much of r as the object holds. Each attempt fills a buffer
 // of its own, because one that lost the race may still be writing.
 func (s *S3) getPart(ctx context.Context, name string, r Range, expected int64) (part, error) {
-	return request(ctx, s, OpGet, name, expected, func(ctx context.Context, d driver) (part, error) {
-		reply, err := d.get(ctx, name, r)
+	header := fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1)
+	return request(ctx, s, OpGet, name, expected, func(ctx context.Context, c *s3.Client) (part, error) {
+		out, err := c.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: &name, Range: &header})
+		noteReply(ctx, out, err)
 		if err != nil {
 			return part{}, err
 		}
-		defer reply.body.Close()
+		defer out.Body.Close()
 
 		// A server may answer with the whole object, and no Content-Range.
-		from, to, size := int64(0), reply.length-1, reply.length
-		if reply.contentRange != "" {
-			_, err = fmt.Sscanf(reply.contentRange, "bytes %d-%d/%d", &from, &to, &size)
-		} else if reply.length < 0 {
+		length := aws.ToInt64(out.ContentLength)
+		from, to, size := int64(0), length-1, length
+		if out.ContentRange != nil {
+			_, err = fmt.Sscanf(*out.ContentRange, "bytes %d-%d/%d", &from, &to, &size)
+		} else if out.ContentLength == nil {
 			err = io.ErrUnexpectedEOF
 		}
 		if err != nil || from != r.Offset || to+1 != min(r.Offset+r.Length, size) || to+1 < from {
-			return part{}, fmt.Errorf("asked for %s, and got %d bytes of range %q", r.header(), reply.length, reply.contentRange)
+			return part{}, fmt.Errorf("asked for %s, and got %d bytes of range %q", header, length, aws.ToString(out.ContentRange))
 		}
-		promise := headroom.Expect(to + 1 - from)
 		data := make([]byte, to+1-from)
-		promise.Done()
-		defer s.hedger.downlink.receive(int64(len(data)))()
-		if _, err := io.ReadFull(reply.body, data); err != nil {
+		if _, err := io.ReadFull(out.Body, data); err != nil {
 			return part{}, fmt.Errorf("reading the body: %w", err)
 		}
 		return part{data, size}, nil

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // A tally counts attempts by their reason.
@@ -123,7 +125,7 @@ func TestAStoreNodeThatHangsGetsNoOtherEndpointAvoided(t *testing.T) {
 		const endpoints, hung, calls = 20, 7, 12_000
 		s := &S3{hedger: newHedger(defaultPolicy, newMetrics(nil))}
 		for range endpoints {
-			s.endpoints = append(s.endpoints, &endpoint{client: new(s3Driver)})
+			s.endpoints = append(s.endpoints, &endpoint{client: new(s3.Client)})
 		}
 		var requests atomic.Int64
 		var wg sync.WaitGroup
@@ -134,7 +136,7 @@ func TestAStoreNodeThatHangsGetsNoOtherEndpointAvoided(t *testing.T) {
 				op, name = OpList, "cluster/"
 			}
 			wg.Go(func() {
-				_, _ = request(Foreground(t.Context()), s, op, name, 0, func(ctx context.Context, c driver) (any, error) {
+				_, _ = request(Foreground(t.Context()), s, op, name, 0, func(ctx context.Context, c *s3.Client) (any, error) {
 					requests.Add(1)
 					if strings.HasSuffix(name, "/") || home(name, endpoints) == hung || c == s.endpoints[hung].client {
 						return nil, sleep(ctx, forever)
@@ -161,11 +163,11 @@ func TestAStoreNodeThatHangsGetsNoOtherEndpointAvoided(t *testing.T) {
 func TestAnAvoidedEndpointIsUsedWhenTheOtherStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &S3{hedger: newHedger(defaultPolicy, newMetrics(nil))}
-		s.endpoints = []*endpoint{{client: new(s3Driver)}, {client: new(s3Driver)}}
+		s.endpoints = []*endpoint{{client: new(s3.Client)}, {client: new(s3.Client)}}
 		for _, hung := range s.endpoints {
 			for i := range 100 {
 				began := time.Now()
-				_, err := request(t.Context(), s, OpGet, fmt.Sprint(i), 0, func(ctx context.Context, c driver) (any, error) {
+				_, err := request(t.Context(), s, OpGet, fmt.Sprint(i), 0, func(ctx context.Context, c *s3.Client) (any, error) {
 					if c == hung.client {
 						return nil, sleep(ctx, forever)
 					}

@@ -23,26 +23,19 @@ type skewKey struct{}
 type skewedSigner struct{ s3.HTTPSignerV4 }
 
 func (s skewedSigner) SignHTTP(ctx context.Context, keys aws.Credentials, r *http.Request, payloadHash, service, region string, _ time.Time, options ...func(*v4.SignerOptions)) error {
-	// Proxies and Google's front end rewrite this header, so it is left out of the signature.
-	if encodings, sent := r.Header["Accept-Encoding"]; sent {
-		delete(r.Header, "Accept-Encoding")
-		defer func() { r.Header["Accept-Encoding"] = encodings }()
-	}
 	skew, _ := ctx.Value(skewKey{}).(time.Duration)
 	return s.HTTPSignerV4.SignHTTP(ctx, keys, r, payloadHash, service, region, time.Now().Add(skew), options...)
 }
 
-// sendSigned makes one attempt, and a second if the first had the wrong date. That one keeps
-// to its own skew, since the machines behind an endpoint may differ. It classifies the error.
-func sendSigned[T any](ctx context.Context, d *s3Driver, send func(context.Context) (T, error)) (T, error) {
-	began := time.Now()
-	value, err := send(context.WithValue(ctx, skewKey{}, time.Duration(d.skew.Load())))
+// sendSigned makes one attempt, and a second if the first had the wrong date. That
+// one keeps to its own skew, since the machines behind an endpoint may differ.
+func sendSigned[T any](ctx context.Context, e *endpoint, send func(context.Context, *s3.Client) (T, error)) (T, error) {
+	value, err := send(context.WithValue(ctx, skewKey{}, time.Duration(e.skew.Load())), e.client)
 	if skew, ok := skewOf(err); ok {
-		d.skew.Store(int64(skew))
-		value, err = send(context.WithValue(ctx, skewKey{}, skew))
+		e.skew.Store(int64(skew))
+		return send(context.WithValue(ctx, skewKey{}, skew), e.client)
 	}
-	d.renewIfExpired(err, began)
-	return value, classify(err)
+	return value, err
 }
 
 const skewedCode = "RequestTimeTooSkewed"
@@ -63,21 +56,14 @@ const (
 	refreshCode = "TokenRefreshRequired"
 )
 
-func isExpiry(err error) bool {
+// renewIfExpired has the next attempt fetch new keys. The SDK renews them only by
+// this node's clock, which may be behind.
+func (e *endpoint) renewIfExpired(err error) {
 	api, refused := errors.AsType[smithy.APIError](err)
-	return refused && (api.ErrorCode() == expiredCode || api.ErrorCode() == refreshCode)
-}
-
-// renewIfExpired has the next attempt fetch new keys, if the store has refused those of one that
-// began at the given time. Otherwise they are renewed only by this node's clock, which may be behind.
-func (d *s3Driver) renewIfExpired(err error, began time.Time) {
-	if !isExpiry(err) {
+	if !refused || api.ErrorCode() != expiredCode && api.ErrorCode() != refreshCode {
 		return
 	}
-	if keys, cached := d.client.Options().Credentials.(awsKeys); cached {
-		keys.refused(began)
-	}
-	if keys, cached := d.client.Options().ExpressCredentials.(sessionKeys); cached {
-		keys.refused(began)
+	if keys, cached := e.client.Options().Credentials.(*aws.CredentialsCache); cached {
+		keys.Invalidate()
 	}
 }

@@ -3,8 +3,6 @@ package group
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -67,7 +65,6 @@ func (c *Coordinator) allHeads(ctx context.Context) (map[string]groupstore.Head,
 func (c *Coordinator) myHeads(ctx context.Context) (map[string]groupstore.Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	began := time.Now()
 	heads, err := c.allHeads(ctx)
 	if err != nil {
 		return nil, err
@@ -80,8 +77,6 @@ func (c *Coordinator) myHeads(ctx context.Context) (map[string]groupstore.Head, 
 			delete(heads, name)
 		}
 	}
-	c.roll.note(slices.Collect(maps.Keys(heads))...)
-	c.roll.setListed(began)
 	return heads, nil
 }
 

@@ -65,8 +65,6 @@ type Config struct {
 	Writer interface{ Submit(*ingest.Request) }
 	// Transcript, if any, is what some commits wait for. See durable.go.
 	Transcript Transcript
-	// Ledger is needed only for offsets in transactions. See staged.go.
-	Ledger Ledger
 
 	// Retention is how long a group with no members and no commits is kept.
 	// Zero means seven days.
@@ -87,7 +85,6 @@ type Coordinator struct {
 	writes  chan *pendingWrite
 	turns   *turns
 	census  *census
-	roll    roll
 	loading chan struct{}
 
 	connections atomic.Uint64 // that have been accepted

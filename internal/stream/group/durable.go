@@ -146,8 +146,6 @@ func (d *durability) noteStored(revision catalog.Revision) {
 type Receipt struct {
 	// Seek says that the commit was one of a run of seeks. Call ConfirmSeeks before its member leaves.
 	Seek bool
-	// Rewinds says that it came from outside the group, and moved an offset back.
-	Rewinds bool
 
 	group     string
 	milestone catalog.Revision

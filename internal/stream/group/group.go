@@ -12,11 +12,9 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -42,16 +40,12 @@ type call struct {
 	// stale, if set, says whether run needs newer topics than these.
 	stale     func(*topic.Set) bool
 	heartbeat bool
-	// See settle.
-	showsOffsets bool
-	ticket       lane.Ticket
 
 	ctx   context.Context
 	done  chan error
 	reply membership.Reply
 	// milestone is the group's, once the call has been stored.
 	milestone catalog.Revision
-	served    *groupstore.Group // the copy of the group that it ran on
 }
 
 var errLater = errors.New("the reply waits for other members")
@@ -75,8 +69,6 @@ type group struct {
 
 	durability durability
 	seeks      seekRun
-	fates      txn.Fates // as of the current batch, or nil
-	settleAt   time.Time
 
 	user       string       // whom the group is charged to
 	allowed    int64        // its last weight, and the growth that has been admitted since
@@ -108,9 +100,6 @@ func (g *group) run(ctx context.Context) {
 		if !g.seeks.due.IsZero() {
 			timeout = min(timeout, time.Until(g.seeks.due))
 		}
-		if g.Offsets.HasStaged() {
-			timeout = min(timeout, time.Until(g.settleAt))
-		}
 		if timeout <= 0 {
 			continue
 		}
@@ -118,7 +107,7 @@ func (g *group) run(ctx context.Context) {
 		case <-g.wake:
 		case <-ctx.Done():
 		case <-time.After(timeout):
-			idle = g.due.IsZero() && !g.Offsets.HasStaged()
+			idle = g.due.IsZero()
 		}
 	}
 }
@@ -132,7 +121,6 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 		return nil
 	}
 	g.Claim(g.c.self)
-	g.settle(ctx, batch)
 
 	now := time.Now()
 	if !g.due.IsZero() && now.Sub(g.due) > maxLateness {
@@ -164,7 +152,6 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	g.durability.noteStored(g.Revision())
 	for i, k := range answered {
 		k.milestone = g.durability.milestone
-		k.served = g.Group
 		k.done <- answers[i]
 	}
 	for _, reply := range replies {
@@ -251,9 +238,6 @@ func (g *group) store(ctx context.Context, check bool) (wrote bool, err error) {
 	wrote, err = g.Save(g.topics, g.c.nowMs(), send)
 	if !wrote && check {
 		err = g.Check(send)
-	}
-	if wrote {
-		g.c.roll.note(g.name)
 	}
 	if wrote || check {
 		g.confirmed = began

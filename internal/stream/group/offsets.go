@@ -50,25 +50,21 @@ type Commit struct {
 	SeeksOneByOne bool
 	// Positioning says that it has just joined or sought.
 	Positioning bool
-
-	rewinds bool  // see Receipt
-	planned *Move // that it carries out, if any
 }
 
 func (commit *Commit) fromOutside() bool { return commit.Generation < 0 }
 
-func (commit *Commit) namesUnknown(topics *topic.Set) bool {
-	return slices.ContainsFunc(commit.Offsets, func(o Offset) bool {
-		_, ok := o.resolve(topics)
-		return !ok
-	})
-}
-
 // BeginCommit stores offsets, and returns an outcome for each. Tell the client of no success before Confirm has returned.
 func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commit) ([]error, Receipt, error) {
+	unknown := func(topics *topic.Set) bool {
+		return slices.ContainsFunc(commit.Offsets, func(o Offset) bool {
+			_, ok := o.resolve(topics)
+			return !ok
+		})
+	}
 	var errs []error
 	var seek bool
-	k := &call{stale: commit.namesUnknown, run: func(g *group, now time.Time) error {
+	k := &call{stale: unknown, run: func(g *group, now time.Time) error {
 		if err := g.admitCommit(now, &commit); err != nil {
 			return err
 		}
@@ -82,15 +78,13 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		return nil, Receipt{}, err
 	}
 	c.publish(name, commit.Offsets, errs)
-	return errs, Receipt{Seek: seek, Rewinds: commit.rewinds, group: name, milestone: k.milestone, deadline: commit.deadline()}, nil
+	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, deadline: commit.deadline()}, nil
 }
 
 // admitCommit checks a commit's age, and then its sender.
 func (g *group) admitCommit(now time.Time, commit *Commit) error {
 	var ageErr error
 	switch {
-	case commit.planned != nil:
-		return g.admitMove(commit.planned)
 	case commit.fromOutside():
 		ageErr = g.checkFresh(commit.Connection)
 	case g.Exists():
@@ -126,7 +120,6 @@ func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek b
 		}
 		if commit.fromOutside() {
 			g.noteOutsidersMove(p, m, commit.Connection)
-			commit.rewinds = commit.rewinds || m == back
 			continue
 		}
 		seek = g.noteSeek(now, commit, p, m)
@@ -150,48 +143,25 @@ func (g *group) makeRoomForOffsets(client limit.Client, offsets []Offset) error 
 // mayCommit says whether a caller may commit these offsets.
 func (g *group) mayCommit(now time.Time, who membership.Caller, offsets []Offset) error {
 	err := g.Roster.MayCommit(now, who)
-	if errors.Is(err, kerr.StaleMemberEpoch) && g.Roster.HeldSince(who, g.partitionsOf(offsets)) {
-		return nil
+	if err != kerr.StaleMemberEpoch {
+		return err
 	}
-	return err
-}
-
-// partitionsOf leaves out those that do not exist.
-func (g *group) partitionsOf(offsets []Offset) membership.Partitions {
 	lists := map[topic.ID][]int32{}
 	for _, o := range offsets {
 		if p, ok := o.resolve(g.topics); ok {
 			lists[p.Topic] = append(lists[p.Topic], p.Index)
 		}
 	}
-	return membership.NewPartitions(lists)
+	if g.Roster.HeldSince(who, membership.NewPartitions(lists)) {
+		return nil
+	}
+	return err
 }
 
 // Fetch returns an offset for each partition: -1 where none is committed. It
 // sees every commit that was acknowledged before it was called.
 func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Partition) ([]Offset, error) {
-	return Fetcher{Coordinator: c}.Fetch(ctx, name, partitions)
-}
-
-// A Fetcher with StableOnly shows groupstore.Unstable for an offset that a transaction may yet change.
-type Fetcher struct {
-	Coordinator *Coordinator
-	StableOnly  bool
-}
-
-func (f Fetcher) show(g *group, p groupstore.Partition, offset groupstore.Offset) groupstore.Offset {
-	if f.StableOnly && g.Offsets.IsUnstable(p) {
-		return groupstore.Unstable
-	}
-	return offset
-}
-
-// Fetch is Coordinator.Fetch.
-func (f Fetcher) Fetch(ctx context.Context, name string, partitions []Partition) ([]Offset, error) {
-	return ask(ctx, f.Coordinator, name, call{stale: always, showsOffsets: true}, func(g *group, _ time.Time) ([]Offset, error) {
-		if err := g.checkSettled(); err != nil {
-			return nil, err
-		}
+	return ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) ([]Offset, error) {
 		offsets := make([]Offset, len(partitions))
 		for i, p := range partitions {
 			// "None" would send the consumer to the start or the end.
@@ -203,7 +173,7 @@ func (f Fetcher) Fetch(ctx context.Context, name string, partitions []Partition)
 			if !ok {
 				offset = groupstore.Offset{At: -1, LeaderEpoch: -1}
 			}
-			offsets[i] = Offset{p, f.show(g, id, offset)}
+			offsets[i] = Offset{p, offset}
 		}
 		return offsets, nil
 	})
@@ -211,23 +181,13 @@ func (f Fetcher) Fetch(ctx context.Context, name string, partitions []Partition)
 
 // FetchAll is Fetch for all partitions that have an offset, in order.
 func (c *Coordinator) FetchAll(ctx context.Context, name string) ([]Offset, error) {
-	return Fetcher{Coordinator: c}.FetchAll(ctx, name)
-}
-
-// FetchAll is Coordinator.FetchAll.
-func (f Fetcher) FetchAll(ctx context.Context, name string) ([]Offset, error) {
-	offsets, err := ask(ctx, f.Coordinator, name, call{stale: always, showsOffsets: true}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
+	offsets, err := ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
 		for p, offset := range g.Offsets.All() {
 			if t := g.topics.ByID(p.Topic); t != nil {
-				offsets = append(offsets, Offset{Partition{t.Name, p.Index}, f.show(g, p, offset)})
+				offsets = append(offsets, Offset{Partition{t.Name, p.Index}, offset})
 			}
 		}
-		for _, p := range g.Offsets.OnlyStaged() {
-			if t := g.topics.ByID(p.Topic); t != nil && f.StableOnly {
-				offsets = append(offsets, Offset{Partition{t.Name, p.Index}, groupstore.Unstable})
-			}
-		}
-		return offsets, g.checkSettled()
+		return offsets, nil
 	})
 	slices.SortFunc(offsets, func(a, b Offset) int { return cmp.Or(cmp.Compare(a.Topic, b.Topic), cmp.Compare(a.Index, b.Index)) })
 	return offsets, err

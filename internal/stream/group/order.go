@@ -62,7 +62,6 @@ type streamKind int
 const (
 	commits streamKind = iota
 	heartbeats
-	stagings // by transactional id, and not by member
 )
 
 // orderKeys is how many streams a connectionOrder surely remembers. It keeps at most twice as many.

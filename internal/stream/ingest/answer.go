@@ -37,7 +37,6 @@ func (w *Writer) noteSettled(o *offer, uploaded time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.pace.answered = time.Now()
-	w.pace.returning = u.stalled
 	// A segment's offers mostly share a transaction, which must count once.
 	if o == u.offers[0] && o.result.Took > 0 {
 		w.pace.catalog.committed(time.Now(), o.result.Took)
@@ -65,13 +64,8 @@ func (w *Writer) answer(running context.Context, o *offer) {
 		retries := w.answerBlock(o, block, outcomes, vacated)
 		outcomes = outcomes[len(block.batches):]
 		// Their originals must be read, which must not hold up the other lanes.
-		// Tracing an old one can take seconds, which must not hold up the recent ones.
-		byNeedOfTrace := map[bool][]retry{}
-		for _, r := range retries {
-			byNeedOfTrace[r.trace != nil] = append(byNeedOfTrace[r.trace != nil], r)
-		}
-		for _, some := range byNeedOfTrace {
-			w.tasks.Go(func() { w.answerRetries(running, some, block.lane.id) })
+		if len(retries) > 0 {
+			w.tasks.Go(func() { w.answerRetries(running, retries, block.lane.id) })
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -45,7 +44,7 @@ func (w *Writer) encode(u *upload) (*encoding, error) {
 		e.benches = append(e.benches, benches.Get().(*bench))
 	}
 
-	codec := w.Codec()
+	codec := w.codec()
 	secret := w.secret.Load()
 	errs := make([]error, len(u.blocks))
 	var taken atomic.Int64
@@ -105,13 +104,9 @@ func (e *encoding) release() {
 func (k *block) build(dst []byte) *segment.Block {
 	// A counting sort, which keeps each slot's batches in their order.
 	var ends [lane.Slots]int
-	size := 0
 	for _, b := range k.batches {
 		ends[b.slot]++
-		size += record.HeaderBytes + b.BuiltBytes()
 	}
-	// Grown batch by batch, a large block would leave four times its size in garbage.
-	dst = slices.Grow(dst, size)
 	for slot, at := 0, 0; slot < lane.Slots; slot++ {
 		count := ends[slot]
 		ends[slot] = at
@@ -136,9 +131,6 @@ func (k *block) build(dst []byte) *segment.Block {
 			if b.Follows != nil {
 				k.guarded = append(k.guarded, int32(i))
 			}
-			if b.Ticket != nil {
-				k.setTicket(i, *b.Ticket)
-			}
 			k.Batches[i] = lane.Batch{
 				Producer: b.Producer, Epoch: b.Epoch, Sequence: b.Sequence,
 				Count: b.Count, MaxTimestamp: b.MaxTimestamp, Slot: b.slot,
@@ -150,13 +142,6 @@ func (k *block) build(dst []byte) *segment.Block {
 	}
 	k.BlockBytes = len(built.Data)
 	return built
-}
-
-func (k *block) setTicket(batch int, t lane.Ticket) {
-	if k.Tickets == nil {
-		k.Tickets = make([]lane.Ticket, len(k.Batches))
-	}
-	k.Tickets[batch] = t
 }
 
 // warm reads the batches into the processor's cache. They lie scattered over
@@ -174,8 +159,8 @@ func warm(batches []*Batch) (sum byte) {
 	return sum
 }
 
-// Codec returns the form of the configured codec that takes blocks of any size.
-func (w *Writer) Codec() segment.Codec {
+// codec returns the form of the configured codec that takes blocks of any size.
+func (w *Writer) codec() segment.Codec {
 	if w.cfg.Codec == segment.MinLZ {
 		return segment.MinLZPieces
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/base/processors"
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
@@ -32,7 +31,6 @@ func (w *Writer) flush(ctx context.Context, began time.Time) {
 
 func (w *Writer) takeGathered(began time.Time) []*upload {
 	f := flushed{at: began, writers: w.cfg.Writers(), overloaded: w.cfg.Intake.Limited()}
-	f.starved = f.writers >= manyWriters && processors.Starved()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	uploads := w.divide()
@@ -42,18 +40,15 @@ func (w *Writer) takeGathered(began time.Time) []*upload {
 		f.batches += u.batches
 	}
 	f.bytes = w.bytes
-	f.stalls = w.stalls
 	f.segments = len(uploads)
 	w.pace.catalog.flushed(offers, f.writers)
 	twins := w.pace.flushed(f)
 	for _, u := range uploads {
 		u.twinned = twins
-		u.stalled = f.stalls.requests
 		w.window.Begin()
 	}
 	w.gathered = w.gathered[:0]
 	w.bytes = 0
-	w.stalls = stalls{}
 	return uploads
 }
 

@@ -291,7 +291,6 @@ func (s *sequencers) takeResult(r *sequence.Result) {
 	}
 	if r.Err == nil {
 		s.bands[r.Band].noteHead(r.Position)
-		s.endComplaint(s.bands[r.Band])
 	}
 	switch claim := o.claimOf(r.Term); {
 	case errors.Is(r.Err, topic.ErrNotFound):

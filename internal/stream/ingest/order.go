@@ -33,9 +33,9 @@ var ErrOvertaken = fmt.Errorf("%w: the partition has moved to another broker; as
 type Routing interface {
 	// Sync reads it now.
 	Sync(context.Context) error
-	// Left returns the slots of a lane that have gone from this broker to another, even if they have
+	// Left reports whether a lane has gone from this broker to another, even if it has
 	// come back since the moment given.
-	Left(id lane.ID, since time.Time) lane.SlotSet
+	Left(id lane.ID, since time.Time) bool
 	// Lapsed reports whether a lane is here, but this broker has been out of the routing since the moment given.
 	Lapsed(id lane.ID, since time.Time) bool
 }
@@ -173,20 +173,17 @@ func (o *offer) reviewBlock(guards []guard, c *sequence.Claim, synced bool) {
 	at := guards[0].block
 	l := o.blocks[at].lane
 	var routing Routing
-	var left lane.SlotSet
+	left := false
 	for _, g := range guards {
 		if g.follows != routing {
 			routing = g.follows
-			left = ^lane.SlotSet(0)
-			if synced {
-				left = routing.Left(l.id, o.upload.submitted)
-			}
-			if left == 0 && c.Revision >= l.order.cleared {
+			left = !synced || routing.Left(l.id, o.upload.submitted)
+			if !left && c.Revision >= l.order.cleared {
 				l.order.routing = routing
 				l.order.cleared = c.Revision
 			}
 		}
-		if c.Contested[at].Has(g.slot) && (left.Has(g.slot) || l.outlasted(g)) {
+		if c.Contested[at].Has(g.slot) && (left || l.outlasted(g)) {
 			o.withdraw(g.index)
 		}
 	}

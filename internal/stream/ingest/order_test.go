@@ -32,12 +32,7 @@ func (r *lateRouting) Sync(context.Context) error {
 	return r.err
 }
 
-func (r *lateRouting) Left(lane.ID, time.Time) lane.SlotSet {
-	if r.known {
-		return ^lane.SlotSet(0)
-	}
-	return 0
-}
+func (r *lateRouting) Left(lane.ID, time.Time) bool { return r.known }
 
 func (r *lateRouting) Lapsed(_ lane.ID, since time.Time) bool { return r.lapsed.After(since) }
 

@@ -103,13 +103,12 @@ func TestPutsFollowTheTrafficAndTheStore(t *testing.T) {
 		segments, twinned float64 // a second
 	}{
 		"one of 24 at the peak":       {24, 62_500, 100 * ms, 10, 10},
-		"one of 48 at the peak":       {48, 31_250, 100 * ms, 10, 10},
-		"one of 96 at the peak":       {96, 15_625, 100 * ms, 6.1, 6.1},
+		"one of 48 at the peak":       {48, 31_250, 100 * ms, 5.4, 5.4},
 		"one of 200 at the peak":      {200, 7500, 100 * ms, 5, 0},
 		"a small cluster":             {2, 1000, 100 * ms, 10, 10},
 		"one of 24, on a slow store":  {24, 62_500, 300 * ms, 6.7, 6.7},
-		"one of 24, on a fast store":  {24, 62_500, 7 * ms, 83.3, 0},
-		"one of 200, on a fast store": {200, 7500, 15 * ms, 33.2, 0},
+		"one of 24, on a fast store":  {24, 62_500, 7 * ms, 20, 0},
+		"one of 200, on a fast store": {200, 7500, 15 * ms, 5, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -120,24 +119,14 @@ func TestPutsFollowTheTrafficAndTheStore(t *testing.T) {
 				orders := b.create("orders", 1)
 				bytes := int(float64(c.events) * eventBytes / 100)
 				b.trickle(orders, bytes, 15*time.Second, func(error, time.Duration) {})
-				if c.twinned < 10 && c.latency == 100*ms {
-					// Its reserve pays for the full pace at first, and then for twins.
+				if c.twinned == 0 && c.latency >= 100*ms {
+					// Such a writer has spare twins for its first ten minutes.
 					store.change(0)
-					b.trickle(orders, bytes, 150*time.Second, func(error, time.Duration) {})
-					if segments, twins := store.change(0); segments < 1450 || twins != segments {
-						t.Errorf("in the first minutes %d of %d segments were twinned", twins, segments)
-					}
 					b.trickle(orders, bytes, 10*time.Minute, func(error, time.Duration) {})
 					if segments, twins := store.change(0); twins < segments*9/10 {
-						t.Errorf("in the next ten %d of %d segments were twinned", twins, segments)
+						t.Errorf("at first %d of %d segments were twinned", twins, segments)
 					}
-					b.trickle(orders, bytes, 90*time.Second, func(error, time.Duration) {})
-				}
-				if c.segments < 60 && c.latency < 30*ms {
-					if segments, _ := store.change(0); segments < 14*60 {
-						t.Errorf("its reserve paid for only %d segments in 15 s", segments)
-					}
-					b.trickle(orders, bytes, 300*time.Second, func(error, time.Duration) {})
+					b.trickle(orders, bytes, 15*time.Second, func(error, time.Duration) {})
 				}
 				store.change(0)
 				b.trickle(orders, bytes, 10*time.Second, func(error, time.Duration) {})
@@ -154,111 +143,11 @@ func TestProducerThatWaitsForEachAnswerWaitsForNoFlush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := startTimed(t, 100*ms, func(cfg *settings) { cfg.Writers = func() int { return 200 } })
 		orders := b.create("orders", 1)
-		for i := range int32(500) { // more than its savings pay for
+		for i := range int32(20) {
 			began := time.Now()
-			if err := b.fillWindow(event(orders, 0, 7, i)); err != nil || time.Since(began) > 110*ms {
+			if err := b.produce(event(orders, 0, 7, i)).Err; err != nil || time.Since(began) > 110*ms {
 				t.Fatalf("event %d took %v, and got %v", i, time.Since(began), err)
 			}
-		}
-	})
-}
-
-// fillWindow sends a request for each batch, as a stalled producer does, and waits for all.
-func (b *broker) fillWindow(batches ...ingest.Batch) (err error) {
-	var answered sync.WaitGroup
-	for i := range batches {
-		time.Sleep(ms / 2)
-		answered.Add(1)
-		b.writer.Submit(&ingest.Request{Batches: batches[i : i+1], Done: answered.Done, Stalls: i == len(batches)-1})
-	}
-	answered.Wait()
-	for i := range batches {
-		err = errors.Join(err, batches[i].Err)
-	}
-	return err
-}
-
-// stall runs producers that are bound by their windows, and returns how many windows each got through in a second.
-func (b *broker) stall(t *testing.T, of *topic.Topic, producers int, d time.Duration) float64 {
-	var windows atomic.Int64
-	var running sync.WaitGroup
-	batch := sized(of, 16<<10)
-	if producers > 10 {
-		batch = sized(of, 100)
-	}
-	for i := range producers {
-		running.Go(func() {
-			time.Sleep(time.Duration(i*37%200) * ms)
-			for end := time.Now().Add(d); time.Now().Before(end); windows.Add(1) {
-				if err := b.fillWindow(batch, batch, batch, batch, batch); err != nil {
-					t.Error(err)
-				}
-			}
-		})
-	}
-	running.Wait()
-	return float64(windows.Load()) / float64(producers) / d.Seconds()
-}
-
-// A PUT takes a little longer than the time between flushes, so on a timer they would miss every other one.
-func TestStalledProducersGoAtTheStoresPaceForNoMorePuts(t *testing.T) {
-	const put, duration = 110 * ms, 10 * time.Second
-	for _, producers := range []int{1, 3, 200} {
-		synctest.Test(t, func(t *testing.T) {
-			b, store := startTimed(t, put, func(cfg *settings) { cfg.Writers = func() int { return 2 } })
-			orders := b.create("orders", 1)
-			var neighbour sync.WaitGroup
-			neighbour.Go(func() {
-				b.trickle(orders, 100, duration, func(err error, took time.Duration) {
-					if err != nil || took > put+210*ms {
-						t.Errorf("a neighbour's event took %v, and got %v", took, err)
-					}
-				})
-			})
-			windows := b.stall(t, orders, producers, duration)
-			neighbour.Wait()
-			segments, _ := store.change(0)
-			if windows < 0.9/put.Seconds() || segments > 100 {
-				t.Errorf("each of %d producers got %.1f windows a second through, in %d segments", producers, windows, segments)
-			}
-			time.Sleep(time.Second)
-		})
-	}
-}
-
-// Here some producer has always just stalled, as among thousands.
-func TestACrowdOfStalledProducersIsHeldToTheAllowance(t *testing.T) {
-	for writers, most := range map[int]int{2: 302, 200: 152} {
-		synctest.Test(t, func(t *testing.T) {
-			b, store := startTimed(t, 100*ms, func(cfg *settings) { cfg.Writers = func() int { return writers } })
-			orders := b.create("orders", 1)
-			crowd := func(d time.Duration) {
-				for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(ms) {
-					b.writer.Submit(&ingest.Request{Batches: []ingest.Batch{sized(orders, 100)}, Done: func() {}, Stalls: true})
-				}
-			}
-			crowd(5 * time.Second)
-			store.change(0)
-			crowd(30 * time.Second)
-			if segments, _ := store.change(0); segments > most {
-				t.Errorf("one of %d writers made %d segments in 30 s", writers, segments)
-			}
-		})
-	}
-}
-
-func TestFlushesFollowAFastStoreWithinASecond(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, _ := startTimed(t, 9*ms, func(*settings) {})
-		orders := b.create("orders", 1)
-		b.trickle(orders, 100<<10, time.Second, func(error, time.Duration) {})
-		b.trickle(orders, 100<<10, time.Second, func(err error, took time.Duration) {
-			if err != nil || took > 30*ms {
-				t.Errorf("an event took %v, and got %v", took, err)
-			}
-		})
-		if windows := b.stall(t, orders, 1, 3*time.Second); windows < 55 {
-			t.Errorf("a stalled producer got %.1f windows a second through", windows)
 		}
 	})
 }

@@ -49,8 +49,6 @@ type Request struct {
 	Done func()
 	// SentAfter, if set, is how early the producer may have sent it. See order.go.
 	SentAfter time.Time
-	// Stalls says that its producer has more to send, and will not until it gets an answer. It is a hint.
-	Stalls bool
 
 	// waiting counts batches, and Submit itself.
 	waiting atomic.Int32
@@ -65,15 +63,11 @@ type Batch struct {
 	Follows Routing
 	// Resumes lets a producer that the partition does not know start here. See lane.Batch.
 	Resumes bool
-	// FollowsAbort says that its epoch has had an aborted transaction, before that of its Ticket.
-	FollowsAbort bool
 	// Restamping is how the producer may change the timestamps of a retry. See retry.go.
 	Restamping Restamping
 	// WriteOnly says that the Author may not read the topic, so no answer may depend on others' events.
 	WriteOnly bool
 	Author    record.Author
-	// Ticket, if set, is the transaction that the batch belongs to.
-	Ticket *lane.Ticket
 
 	// Offset is that of the first record, or -1 if Err is set. A batch that is
 	// submitted with Err set is left out.

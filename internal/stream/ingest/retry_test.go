@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -90,8 +89,6 @@ func TestARetryIsNotConfirmedWhileItsOriginalCannotBeRead(t *testing.T) {
 		for object, err := range r.store.List(t.Context(), segment.Folder) {
 			segments = append(segments, must(object, err).Name)
 		}
-		// The first that was named has the block. A later one may have its claim.
-		slices.SortFunc(segments, func(a, b string) int { return strings.Compare(path.Base(a), path.Base(b)) })
 		data := must(r.store.Get(t.Context(), segments[0], objstore.Range{}))
 		must(0, r.store.Delete(t.Context(), segments[0]))
 

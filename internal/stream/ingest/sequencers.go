@@ -54,8 +54,6 @@ type band struct {
 	next, replace int32
 	joined        time.Time
 	hops          int // since joined
-
-	complained bool // of a stall, and has had no Result since
 }
 
 func (b *band) noteHead(head lane.Position) {
@@ -207,7 +205,9 @@ func (l *link) Receive(reply sequence.Reply) {
 	case *sequence.Redirect:
 		s.takeRedirect(l, m)
 	case *sequence.Stalled:
-		s.takeStall(l, m)
+		if b := s.band(m.Band); len(b.offers) > 0 && l.broker != s.cfg.Broker {
+			s.join(b, s.cfg.Broker, l.broker)
+		}
 	case *sequence.Claim:
 		s.takeClaim(m)
 	case *sequence.Deferred:
@@ -229,27 +229,7 @@ func (s *sequencers) takeWelcome(from *link, w *sequence.Welcome) {
 	b.next = from.broker
 	b.replace = sequence.Nobody
 	b.hops = 0
-	b.complained = false
 	s.sendAll(b)
-}
-
-func (s *sequencers) takeStall(from *link, stall *sequence.Stalled) {
-	_, mayClaim := s.cfg.Cluster.CurrentEra() // otherwise this broker would fare no better
-	b := s.band(stall.Band)
-	// A sequencer without the catalog does not learn that it has been replaced.
-	isAwaited := len(b.offers) > 0 && (from == b.link || from.broker == b.next)
-	if mayClaim && isAwaited && from.broker != s.cfg.Broker {
-		s.post(s.linkTo(s.cfg.Broker), &sequence.Join{Band: stall.Band, Writer: s.name, Replace: from.broker, Stalled: true})
-		b.complained = true
-	}
-}
-
-// endComplaint is for a band whose sequencer has committed again. A Join replaces the one that waits.
-func (s *sequencers) endComplaint(b *band) {
-	if b.complained {
-		s.join(b, s.cfg.Broker, sequence.Nobody)
-	}
-	b.complained = false
 }
 
 func (s *sequencers) takeRedirect(from *link, r *sequence.Redirect) {

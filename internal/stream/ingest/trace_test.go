@@ -65,29 +65,6 @@ func TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead(t *testing.T) {
 	})
 }
 
-func TestARecentRetryDoesNotWaitForTheTraceOfAnOldOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		orders, checkpoint := trimAnnsFirstBatches(r)
-		b, answered := r.start(2, nil), make(chan struct{})
-		b.store.SetHook(func(ctx context.Context, c objstore.Call, do func() error) error {
-			if c.Name == checkpoint.Trimmed {
-				select {
-				case <-answered:
-				case <-ctx.Done():
-					return ctx.Err()
-				}
-			}
-			return do()
-		})
-		expect(t, b.produce(anns(orders, sentByAnn)), sentByAnn, nil)
-		old, recent := b.submit(anns(orders, 0)), b.submit(anns(orders, sentByAnn))
-		expect(t, recent()[0], sentByAnn, nil)
-		close(answered)
-		expect(t, old()[0], 0, nil)
-	})
-}
-
 func TestARetryGetsItsOffsetThoughItsUsersRightsHaveChanged(t *testing.T) {
 	for _, edit := range []func(*settings){nil, withoutEvents} {
 		synctest.Test(t, func(t *testing.T) {

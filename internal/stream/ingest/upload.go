@@ -18,7 +18,6 @@ type upload struct {
 	flushed   time.Time
 	patience  time.Duration // with its claims
 	twinned   bool
-	stalled   int // producers, in its whole flush
 
 	offers         []*offer
 	blocks         []*block // of all offers

@@ -63,7 +63,6 @@ type Config struct {
 	Writers func() int
 	// Flushes are from MinFlushAfter to FlushAfter apart, which bound the load on
 	// the catalog and the wait. Between them PutsPerGiB decides; see pace.go.
-	// By default the first follows the store's speed.
 	FlushAfter, MinFlushAfter time.Duration
 	PutsPerGiB                int
 	SegmentBytes              int // uncompressed
@@ -102,7 +101,6 @@ type Writer struct {
 	lanes    map[lane.ID]*laneWriter
 	gathered []*laneWriter // those with batches for the next flush
 	bytes    int
-	stalls   stalls
 	turn     *Turn // before the next flush, if anybody has joined it
 	stopped  bool
 
@@ -120,14 +118,15 @@ type laneWriter struct {
 	// Guarded by Writer.mu.
 	gathered      []*Batch
 	gatheredBytes int
-	work          [lane.Slots]int // for Traffic
-	behind        lane.SlotSet    // their tables are, so they are refused for now
+	work          int          // for Traffic
+	behind        lane.SlotSet // their tables are, so they are refused for now
 	behindUntil   time.Time
 }
 
 // New returns a Writer, which does nothing until it is Run.
 func New(cfg Config) *Writer {
 	cfg.FlushAfter = cmp.Or(cfg.FlushAfter, 200*time.Millisecond)
+	cfg.MinFlushAfter = min(cmp.Or(cfg.MinFlushAfter, 50*time.Millisecond), cfg.FlushAfter)
 	cfg.PutsPerGiB = cmp.Or(cfg.PutsPerGiB, DefaultPutsPerGiB)
 	cfg.Intake = cmp.Or(cfg.Intake, intake.New(nil, nil))
 	if cfg.Writers == nil {
@@ -195,14 +194,9 @@ func (w *Writer) admit(r *Request, heldSince time.Time) {
 			b.finish(-1, err)
 		}
 	}
-	stalled := r.Stalls && w.bytes > before
-	if stalled {
-		w.stalls.requests++
-		w.stalls.bytes += w.bytes - before
-	}
-	// The first bytes set a time for the flush. A full segment or a stalled producer may bring it forward.
+	// The first bytes set a time for the flush, and a full segment may bring it forward.
 	filledSegment := before < w.cfg.SegmentBytes && w.bytes >= w.cfg.SegmentBytes
-	if before == 0 || filledSegment || stalled {
+	if before == 0 || filledSegment {
 		nudge(w.kick)
 	}
 }
@@ -237,27 +231,23 @@ func (w *Writer) gather(b *Batch) error {
 	l.gatheredBytes += b.BuiltBytes()
 	w.bytes += b.BuiltBytes()
 	// A backlog makes batches large. That saves work, but they still need the network.
-	l.work[b.slot] += max(eventBytes, len(b.Records)) + len(b.Records)
+	l.work += max(eventBytes, len(b.Records)) + len(b.Records)
 	return nil
 }
 
 // eventBytes is the size at which a batch's bytes cost as much as the rest of it.
 const eventBytes = 600
 
-// Traffic returns the work that each slot has been given since the last call,
+// Traffic returns the work that each lane has been given since the last call,
 // in ordinary events.
-func (w *Writer) Traffic() map[lane.ID][lane.Slots]int {
+func (w *Writer) Traffic() map[lane.ID]int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	traffic := map[lane.ID][lane.Slots]int{}
+	traffic := map[lane.ID]int{}
 	for id, l := range w.lanes {
-		var events [lane.Slots]int
-		for slot := range l.work {
-			events[slot] = l.work[slot] / (2 * eventBytes)
-			l.work[slot] %= 2 * eventBytes
-		}
-		if events != [lane.Slots]int{} {
-			traffic[id] = events
+		if l.work > 0 {
+			traffic[id] = l.work / (2 * eventBytes)
+			l.work = 0
 		}
 	}
 	return traffic
@@ -307,7 +297,6 @@ func (w *Writer) awaitFlush(ctx context.Context) bool {
 				b.idle = w.window.InFlight() == 0 && w.turn == nil
 			}
 			b.full = w.bytes >= w.cfg.SegmentBytes
-			b.stalled = w.stalls.requests
 			due = time.After(time.Until(w.pace.due(b)))
 		}
 		w.mu.Unlock()

@@ -53,10 +53,6 @@ type Reply struct {
 	Age        time.Duration // of the oldest event that the consumer lacked
 	Took       time.Duration
 	Incomplete bool // it left that event out, since the broker did not have it yet
-	// Waited is Age without the time that the event took to be committed.
-	Waited time.Duration
-	// ShortOfCPU says that the broker is.
-	ShortOfCPU bool
 }
 
 // Served takes in a Reply. A consumer that is behind and kept waiting is starved, as one that is
@@ -70,10 +66,6 @@ func (l *Limiter) Served(r Reply) {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.tether.hear(now, r)
-	if r.ShortOfCPU {
-		l.window.shortOfCPU = now
-	}
 	behind := age >= behindAge && (r.Took >= slowReply || r.Incomplete)
 	if behind {
 		l.lastBehind = now

@@ -83,7 +83,7 @@ func (l *Limiter) Strained() bool {
 	// or has too little to do to be full, or has found by a probe that the delay is no queue.
 	surging := lately(l.lastBehind) && l.trend.rising()
 	starving := lately(w.starved) && w.round.peakBytes > busyBytes && time.Now().After(w.base.until)
-	return lately(w.heldBack) || lately(l.tether.heldBack) || lately(w.crowded) || surging || starving
+	return lately(w.heldBack) || lately(w.crowded) || surging || starving
 }
 
 // A trend is the bytes a second that arrive, as two moving averages. Those that are committed

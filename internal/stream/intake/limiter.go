@@ -6,8 +6,7 @@
 // keeps its connection from being read, so the backlog stays with the producer.
 //
 // There is no limit until commits are slow, and window.go then finds one. It goes by the
-// broker's own delays, which no client can set. While processors are short, tether.go also keeps
-// producers near their consumers. Waiting clients get equal shares of the
+// broker's own delays, which no client can set. Waiting clients get equal shares of the
 // bytes (queue.go). Whether more writers would help is told to the routing (full.go).
 // See journal/overload.md.
 package intake
@@ -42,7 +41,6 @@ type Limiter struct {
 
 	mu         sync.Mutex
 	window     window
-	tether     tether
 	inFlight   int // bytes
 	queue      queue
 	pacer      pacer
@@ -160,14 +158,13 @@ func (l *Limiter) enter(from *Flow, bytes int) *waiter {
 		l.window.lift()
 		l.logger.Info("backpressure has ended")
 	}
-	now := time.Now()
-	if l.window.bytes == unlimited && l.queue.Len() == 0 && !l.tether.holds(now) {
-		l.take(now, bytes)
+	if l.window.bytes == unlimited {
+		l.take(bytes)
 		return nil
 	}
 	w := &waiter{tag: l.queue.tag(from, bytes), bytes: bytes, admitted: make(chan struct{})}
 	heap.Push(&l.queue, w)
-	l.admitWaiting(now)
+	l.admitWaiting(time.Now())
 	if w.index < 0 {
 		return nil
 	}
@@ -189,21 +186,13 @@ func (l *Limiter) leave(w *waiter, from *Flow) bool {
 
 // paceFor returns how long a request must wait for the pacer, or pays for it and returns zero.
 func (l *Limiter) paceFor(now time.Time, bytes int) time.Duration {
-	switch {
-	case l.isTethered(now):
-		pace := l.tether.pace(now)
-		return l.pacer.pay(now, min(bytes, int(pace*targetDelay.Seconds())), pace)
-	case l.window.bytes == unlimited:
+	if l.window.bytes == unlimited {
 		return 0
 	}
 	return l.pacer.pay(now, min(bytes, l.window.bytes/2), l.window.pace(now))
 }
 
-// isTethered reports whether the tether sets the pace, and not the window.
-func (l *Limiter) isTethered(now time.Time) bool { return l.tether.pace(now) < l.window.pace(now) }
-
-func (l *Limiter) take(now time.Time, bytes int) {
-	l.tether.admit(now, bytes)
+func (l *Limiter) take(bytes int) {
 	l.inFlight += bytes
 	l.window.noteInFlight(l.inFlight)
 }
@@ -218,17 +207,13 @@ func (l *Limiter) admitWaiting(now time.Time) {
 		}
 		heap.Pop(&l.queue)
 		l.queue.serve(w.tag)
-		l.take(now, w.bytes)
+		l.take(w.bytes)
 		close(w.admitted)
 	}
-	waiting := l.queue.Len() > 0
-	tethered := waiting && l.isTethered(now) && l.window.fits(l.inFlight, l.queue.waiters[0].bytes)
-	if tethered {
-		l.tether.heldBack = now
-	} else if waiting {
+	if l.queue.Len() > 0 {
 		l.window.heldBack = now
 	}
-	l.fullness.setHolding(now, tethered || waiting && l.window.saturated(now))
+	l.fullness.setHolding(now, l.queue.Len() > 0 && l.window.saturated(now))
 }
 
 func (l *Limiter) untilStuck() time.Duration {
@@ -288,5 +273,5 @@ func (l *Limiter) Limit() int {
 func (l *Limiter) Limited() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.window.bytes != unlimited && time.Since(l.window.heldBack) < calmTime || l.tether.heldBackLately(time.Now())
+	return l.window.bytes != unlimited && time.Since(l.window.heldBack) < calmTime
 }

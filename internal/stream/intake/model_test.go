@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
@@ -41,19 +40,15 @@ var (
 type part struct {
 	bytesPerSecond float64
 	turn           chan struct{}
-	used           atomic.Int64 // bytes
 }
 
-func newPart(bytesPerSecond float64) *part {
-	return &part{bytesPerSecond: bytesPerSecond, turn: make(chan struct{}, 1)}
-}
+func newPart(bytesPerSecond float64) *part { return &part{bytesPerSecond, make(chan struct{}, 1)} }
 
 func (p *part) use(ctx context.Context, bytes int) {
 	const chunk = 32 << 10
 	for ; p != nil && bytes > 0 && ctx.Err() == nil; bytes -= chunk {
 		p.turn <- struct{}{}
 		time.Sleep(time.Duration(float64(min(bytes, chunk)) / p.bytesPerSecond * float64(time.Second)))
-		p.used.Add(int64(min(bytes, chunk)))
 		<-p.turn
 	}
 }
@@ -80,7 +75,6 @@ type model struct {
 	backlog    [producers]float64
 	gathered   []*modelRequest
 	log        []committed
-	short      time.Time // when the processors last had a second with no time to spare
 	tally
 }
 
@@ -120,9 +114,6 @@ func (m *model) start(ctx context.Context) (stop func()) {
 	m.running.Go(m.flushAll)
 	m.running.Go(func() {
 		for backoff.Sleep(m.ctx, time.Second) == nil {
-			if p := m.processors; p != nil && float64(p.used.Swap(0)) > 0.9*p.bytesPerSecond {
-				m.locked(func() { m.short = time.Now() })
-			}
 			if m.limiter.Full() {
 				m.locked(func() { m.fullSeconds++ })
 			}
@@ -282,13 +273,6 @@ func (m *model) flush(requests []*modelRequest, before <-chan struct{}) {
 	}
 }
 
-// served adds what a broker knows of its processors, as package processors tells it.
-func (m *model) served(r Reply) {
-	r.Waited = r.Age
-	m.locked(func() { r.ShortOfCPU = time.Since(m.short) < 5*time.Second })
-	m.limiter.Served(r)
-}
-
 // consume reads one member's share of a group's events.
 func (m *model) consume(id int) {
 	const mostReply = 4 << 20
@@ -317,14 +301,14 @@ func (m *model) consume(id int) {
 		if m.tail.hearEvery > 0 {
 			m.running.Go(func() {
 				for backoff.Sleep(waiting, m.tail.hearEvery) == nil {
-					m.served(Reply{Source: id, Age: age + time.Since(began), Incomplete: true})
+					m.limiter.Served(Reply{Source: id, Age: age + time.Since(began), Incomplete: true})
 				}
 			})
 		}
 		m.processors.use(m.ctx, cost)
 		m.link.use(m.ctx, cost)
 		served()
-		m.served(Reply{Source: id, Age: age, Took: time.Since(began)})
+		m.limiter.Served(Reply{Source: id, Age: age, Took: time.Since(began)})
 		m.locked(func() { m.read += bytes })
 		_ = backoff.Sleep(m.ctx, rest)
 	}

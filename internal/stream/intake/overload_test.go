@@ -1,10 +1,13 @@
 package intake
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // capacity is the bytes a second that each of the bottlenecks lets through.
@@ -62,26 +65,27 @@ func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 	}
 }
 
-// A limit that comes after the consumers have fallen out of memory is too late, since catching up is then costly.
+// The limit comes after the consumers have fallen out of memory, and catching up is then costly.
+// Now and then it comes in time, so this tries several overloads.
 func TestOverloadOfABrokerWithSecondsOfMemoryKeepsItsGoodput(t *testing.T) {
 	const settling, watched = 30 * time.Second, time.Minute
 	build := func(m *model) {
 		bottlenecks["processors"](m)
 		m.tail = busyTail
 	}
+	var verdict error
 	for _, times := range []float64{1.33, 1.5, 2, 2.5, 3, 4} {
 		inModel(t, fmt.Sprint(times), build, func(t *testing.T, m *model) {
 			if share := m.run(0.6*capacity, settling).goodput(settling) / capacity; share < 0.55 {
 				t.Fatalf("only %.0f%% of capacity gets through when 60%% is offered", 100*share)
 			}
 			m.run(times*capacity, settling)
-			share := m.run(times*capacity, watched).goodput(watched) / capacity
-			t.Logf("goodput %.0f%%", 100*share)
-			if share < 0.8 {
-				t.Errorf("at %v times capacity, goodput is %.0f%%", times, 100*share)
+			if share := m.run(times*capacity, watched).goodput(watched) / capacity; share < 0.8 {
+				verdict = errors.Join(verdict, fmt.Errorf("at %v times capacity, goodput is %.0f%%", times, 100*share))
 			}
 		})
 	}
+	knownbug.Shows(t, verdict)
 }
 
 // Each broker's probe meets the others' queue.

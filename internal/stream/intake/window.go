@@ -15,17 +15,13 @@ const (
 	// Consumers have few connections, and get their part of a link or of the processors only if
 	// there is hardly a queue. So for yieldTime after one has been starved, the aim is yieldDelay.
 	yieldDelay, yieldTime = 250 * time.Millisecond, 3 * time.Second
-	// For famineTime after half of them have been, each round cuts by famineCut whatever the delay,
-	// if processors are short.
+	// For famineTime after half of them have been, each round cuts by famineCut whatever the delay.
 	famineCut, famineTime = 0.8, 1500 * time.Millisecond
 	// Yielding leaves producers this share of the widest window, however consumers behave.
 	yieldFloor = 0.125
 	// While consumers keep up, a queue harms nobody until work times out in it. No limit is
 	// then set below harmfulDelay.
 	harmfulDelay = 3 * time.Second
-	// A queue for processors comes out as one burst, of more than consumers can read from memory.
-	// While those are short, one round of shortDelay sets a limit.
-	shortDelay = time.Second
 	// On a path that is slow when empty, the queue may double the delay, and add this much at most.
 	maxQueueDelay = 1500 * time.Millisecond
 	// gatherTime is about how long a request is in the window before its delay begins to count.
@@ -81,7 +77,6 @@ type window struct {
 	starved    time.Time // when a consumer last was: see Limiter.Served
 	catchingUp bool      // the lag of those that are starved is falling
 	famine     time.Time // and when half of all consumers last were
-	shortOfCPU time.Time // when a consumer was last served by a broker that was
 }
 
 // A probe holds the last round before it.
@@ -107,9 +102,6 @@ func (w *window) target(now time.Time) time.Duration {
 	target := targetDelay
 	if w.bytes == unlimited && now.Sub(w.starved) >= calmTime {
 		target = harmfulDelay
-		if w.isShortOfCPU(now) {
-			target = shortDelay
-		}
 	}
 	// A busy broker's memory holds only seconds of events, and older ones cost several times
 	// as much to serve. So a limit cannot wait for commits to become slow as well.
@@ -121,8 +113,6 @@ func (w *window) target(now time.Time) time.Duration {
 	}
 	return target
 }
-
-func (w *window) isShortOfCPU(now time.Time) bool { return now.Sub(w.shortOfCPU) < yieldTime }
 
 // saturated reports whether there has lately been a queue in spite of the limit. There is none
 // while the window opens again after a pause.
@@ -212,7 +202,7 @@ func (w *window) shrink(now time.Time, timedOut bool) {
 		famine := now.Sub(w.famine) < famineTime && w.delay > targetDelay
 		w.lastSlow = now
 		w.lastSlowBytes = used
-		if (w.slowRounds >= slowRoundsToLimit || growing || famine || w.isShortOfCPU(now) && w.delay > shortDelay) && used > minWindowBytes {
+		if (w.slowRounds >= slowRoundsToLimit || growing || famine) && used > minWindowBytes {
 			w.beginProbe(now, used, timedOut)
 		}
 		return
@@ -235,8 +225,7 @@ func (w *window) yield(now time.Time) {
 	}
 	factor := scale(w.delay, target)
 	// Processors that are shared with other programs can starve consumers, and hardly delay a commit.
-	// With processors to spare, they wait for the store, and a cut gives them nothing.
-	if now.Sub(w.famine) < famineTime && w.isShortOfCPU(now) {
+	if now.Sub(w.famine) < famineTime {
 		factor = min(factor, famineCut)
 	}
 	if factor >= 1 {

@@ -134,14 +134,9 @@ func (l *link) tick() {
 	if l.heard.IsZero() {
 		patience *= connectTrips
 	}
-	// A new link goes on where the last one hung up.
-	stillSilent := l.heard.IsZero() && l.network.silent.hasLately(l.broker)
-	if !l.silent && (l.waited >= patience || stillSilent) {
+	if l.waited >= patience && !l.silent {
 		l.silent = true
 		l.network.silences.Inc()
-	}
-	if l.silent {
-		l.network.silent.add(l.broker)
 	}
 	if l.waited >= hangUpAfter {
 		l.end(errSilent)
@@ -153,9 +148,6 @@ func (l *link) notePong() {
 	defer l.mu.Unlock()
 	if l.pinged.IsZero() {
 		return
-	}
-	if l.silent || l.heard.IsZero() {
-		l.network.silent.remove(l.broker)
 	}
 	l.heard = time.Now()
 	took := l.heard.Sub(l.pinged)

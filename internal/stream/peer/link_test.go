@@ -224,28 +224,3 @@ func TestASequencerHangsUpOnNonsense(t *testing.T) {
 		})
 	}
 }
-
-func TestABrokerIsKnownToBeSilentUntilItAnswersAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := newPair(t, "ours")
-		p.delay.Store(int64(time.Hour))
-		_, in := p.dial(sequencerID)
-		<-in.closed
-		l, _ := p.dial(sequencerID)
-		if took := awaitSilence(l, time.Minute); took > 2*waitTick {
-			t.Errorf("the next link fell silent after %v", took)
-		}
-		l.Close()
-		for range 10 {
-			if time.Sleep(time.Second); !p.writer.IsSilent(sequencerID) {
-				t.Fatal("it is taken to answer")
-			}
-		}
-		p.delay.Store(0)
-		for began := time.Now(); p.writer.IsSilent(sequencerID); time.Sleep(waitTick) {
-			if time.Since(began) > 2*probeEvery {
-				t.Fatal("its answers go unnoticed")
-			}
-		}
-	})
-}

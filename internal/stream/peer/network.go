@@ -46,7 +46,6 @@ type Network struct {
 	cfg      Config
 	patience patience
 	served   chan struct{} // has a place for each link from another broker
-	silent   silentBrokers
 
 	sentBytes, silences prometheus.Counter
 	roundTrips          prometheus.Histogram

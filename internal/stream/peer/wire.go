@@ -83,7 +83,6 @@ func (c *coder) message(message any) {
 		number(c, &m.Band)
 		c.text(&m.Writer)
 		number(c, &m.Replace)
-		c.flags(&m.Stalled)
 	case *sequence.Offer:
 		c.offer(m)
 	case *sequence.Report:
@@ -114,8 +113,7 @@ func (c *coder) offer(o *sequence.Offer) {
 	number(c, &o.Era)
 	number(c, &o.Term)
 	number(c, &o.After)
-	transactional := slices.ContainsFunc(o.Blocks, func(b sequence.Block) bool { return b.Tickets != nil })
-	c.flags(&o.Resent, &transactional)
+	c.flags(&o.Resent)
 	var last lane.Batch
 	for i := range length(c, &o.Blocks) {
 		b := &o.Blocks[i]
@@ -130,21 +128,6 @@ func (c *coder) offer(o *sequence.Offer) {
 		number(c, &b.Cleared)
 		for j := range length(c, &b.Batches) {
 			c.batch(&b.Batches[j], &last)
-		}
-	}
-	if transactional {
-		c.tickets(o.Blocks)
-	}
-}
-
-// tickets has room of its own, since each batch may have one.
-func (c *coder) tickets(blocks []sequence.Block) {
-	c.room = sequence.MaxOfferBatches
-	for i := range blocks {
-		tickets := length(c, &blocks[i].Tickets)
-		for j := range tickets {
-			number(c, &tickets[j].Owner)
-			number(c, &tickets[j].Number)
 		}
 	}
 }

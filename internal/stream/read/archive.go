@@ -24,18 +24,16 @@ const (
 	planEvents = 100_000
 	planPieces = 64
 
-	pageEntries      = 1024
-	maxPageEntries   = 16 * pageEntries
-	minSharedEntries = 16
+	pageEntries    = 1024
+	maxPageEntries = 16 * pageEntries
 	// maxLookups is how often a lookup starts again because the table moved
 	// under it. After that, what is missing is really missing.
 	maxLookups = 4
 
-	indexCacheBytes    = 64 << 20
-	footerCacheBytes   = 32 << 20
-	pageCacheBytes     = 64 << 20
-	bandPageCacheBytes = 16 << 20
-	entryBytes         = 700 // in memory
+	indexCacheBytes  = 64 << 20
+	footerCacheBytes = 32 << 20
+	pageCacheBytes   = 64 << 20
+	entryBytes       = 700 // in memory
 )
 
 var errGap = fmt.Errorf("%w: neither the table nor the log has it", envelope.ErrCorrupt)
@@ -43,11 +41,10 @@ var errGap = fmt.Errorf("%w: neither the table nor the log has it", envelope.Err
 // An archive finds the offsets that are older than the followers' windows: in
 // table files, or in entries that are not folded yet.
 type archive struct {
-	r         *Reader
-	index     *index.Reader
-	footers   *loading.Cache[string, *file]
-	pages     *loading.Cache[pageKey, lane.Tail]
-	bandPages *loading.Cache[lane.Band, *lane.Page]
+	r       *Reader
+	index   *index.Reader
+	footers *loading.Cache[string, *file]
+	pages   *loading.Cache[pageKey, lane.Tail]
 
 	mu     sync.Mutex
 	tables map[topic.ID]*table
@@ -61,12 +58,11 @@ type pageKey struct {
 
 func newArchive(r *Reader) *archive {
 	return &archive{
-		r:         r,
-		index:     index.NewReader(r.cfg.Store, indexCacheBytes),
-		footers:   loading.NewCache[string](footerCacheBytes, func(f *file) int { return f.footer.Size() }),
-		pages:     loading.NewCache[pageKey](pageCacheBytes, func(t lane.Tail) int { return entryBytes * (1 + len(t.Entries)) }),
-		bandPages: loading.NewCache[lane.Band](bandPageCacheBytes, (*lane.Page).Size),
-		tables:    map[topic.ID]*table{},
+		r:       r,
+		index:   index.NewReader(r.cfg.Store, indexCacheBytes),
+		footers: loading.NewCache[string](footerCacheBytes, func(f *file) int { return f.footer.Size() }),
+		pages:   loading.NewCache[pageKey](pageCacheBytes, func(t lane.Tail) int { return entryBytes * (1 + len(t.Entries)) }),
+		tables:  map[topic.ID]*table{},
 	}
 }
 
@@ -86,7 +82,7 @@ func (a *archive) lookup(ctx context.Context, t *topic.Topic, find func(*index.R
 		if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, errGap) {
 			return err
 		}
-		if a.r.cfg.Topics.Sync(ctx) == nil && a.r.cfg.Topics.Current().Lacks(t.ID) {
+		if a.r.cfg.Topics.Sync(ctx) == nil && a.r.cfg.Topics.Current().Gone(t.ID) {
 			return topic.ErrNotFound
 		}
 		if try == maxLookups {
@@ -99,7 +95,6 @@ func (a *archive) lookup(ctx context.Context, t *topic.Topic, find func(*index.R
 func (a *archive) plan(ctx context.Context, at place, p *plan) error {
 	return a.lookup(ctx, at.topic, func(root *index.Root, starts index.Offsets) (err error) {
 		resume := p.resume
-		p.root = root.Revision
 		if p.start, p.resume = starts.At(at.partition), 0; p.offset < p.start {
 			return ErrOutOfRange
 		}
@@ -219,9 +214,13 @@ func (a *archive) walkEntries(ctx context.Context, at place, after lane.Position
 		// A kept page may end before the lane does, so only a page that was
 		// read for this walk can tell that there is no more.
 		key, fresh := pageKey{at.lane, after}, false
-		page, err := a.pages.Get(ctx, key, func() (tail lane.Tail, err error) {
-			tail, fresh, err = a.readPage(ctx, key, limit)
-			return tail, err
+		page, err := a.pages.Get(ctx, key, func() (lane.Tail, error) {
+			fresh = true
+			tails, err := a.r.log.Tails(ctx, 0, lane.Query{Lane: at.lane, Folded: lane.FoldedTo(1<<lane.Slots-1, after), Limit: limit})
+			if err != nil {
+				return lane.Tail{}, err
+			}
+			return tails[0], nil
 		})
 		if err != nil {
 			return err
@@ -244,30 +243,4 @@ func (a *archive) walkEntries(ctx context.Context, at place, after lane.Position
 			after = skip(after)
 		}
 	}
-}
-
-// readPage shares a long read of the catalog among a band's lanes, which mostly catch up together.
-// fresh says that the catalog was read for this call.
-func (a *archive) readPage(ctx context.Context, key pageKey, limit int) (_ lane.Tail, fresh bool, _ error) {
-	band := key.lane.Band()
-	read := func() (*lane.Page, error) {
-		fresh = true
-		return a.r.log.ReadPage(ctx, band, key.after, limit)
-	}
-	page, err := a.bandPages.Get(ctx, band, read)
-	// Near its end only a fresh one helps.
-	if err == nil && !fresh && page.EntriesAfter(key.after) < minSharedEntries {
-		page, err = read()
-		if err == nil && page.EntriesAfter(key.after) >= minSharedEntries {
-			a.bandPages.Put(band, page)
-		}
-	}
-	if err != nil {
-		return lane.Tail{}, fresh, err
-	}
-	tail, err := a.r.log.TailIn(ctx, page, key.lane, key.after, limit)
-	if err != nil {
-		a.bandPages.Forget(band) // a newer checkpoint may name other spills
-	}
-	return tail, fresh, err
 }

@@ -42,16 +42,7 @@ type scene struct {
 type countingCatalog struct {
 	catalog.Catalog
 	watches atomic.Int32
-	read    atomic.Int64 // keys
 	deaf    atomic.Bool
-}
-
-func (c *countingCatalog) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
-	view, err := c.Catalog.Read(ctx, at, ranges...)
-	for _, items := range view.Ranges {
-		c.read.Add(int64(len(items)))
-	}
-	return view, err
 }
 
 func (c *countingCatalog) Watch(ctx context.Context, keys catalog.Range, after catalog.Revision, deliver func([]catalog.Change)) error {
@@ -161,33 +152,6 @@ func TestASegmentOfTwoBandsTakesTwoWatchesAndOneGET(t *testing.T) {
 		time.Sleep(2 * followerLife)
 		if left := s.catalog.watches.Load(); left > 0 {
 			t.Errorf("%d watches outlive their consumers", left)
-		}
-	})
-}
-
-func TestLanesThatCatchUpTogetherReadTheirBandOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const entries = 500
-		s := newScene(t)
-		var lanes []lane.ID
-		for _, id := range lane.Band(0).Lanes() {
-			lanes = append(lanes, id)
-		}
-		for range entries {
-			s.write(false, lanes...)
-		}
-		for _, id := range lanes {
-			s.write(false, lanes...) // the shared page ends before the band does
-			for at := record.Offset(0); at < record.Offset(s.segments); {
-				got := s.fetch(at, id)
-				if got == 0 {
-					t.Fatalf("lane %d stops at offset %d of %d", id, at, s.segments)
-				}
-				at += got
-			}
-		}
-		if read := s.catalog.read.Load(); read > 2*entries {
-			t.Errorf("%d keys were read for %d entries", read, entries)
 		}
 	})
 }

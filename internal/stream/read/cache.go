@@ -185,8 +185,6 @@ func (c *cache) has(key unitKey) bool {
 type failure struct {
 	err error
 	at  uint64
-	// refused says that the load has not begun, for lack of room or of pace. That is no error.
-	refused bool
 }
 
 // ask claims p's unit, and starts to load it if there is room. It returns the
@@ -197,7 +195,7 @@ func (c *cache) ask(p *piece, d demand, now time.Time) (*content, failure) {
 	if u == nil {
 		if u, start = c.admit(p, d.rank, now), true; u == nil {
 			c.mu.Unlock()
-			return nil, failure{refused: true}
+			return nil, failure{}
 		}
 	}
 	if !slices.Contains(u.claims, d) {
@@ -205,7 +203,7 @@ func (c *cache) ask(p *piece, d demand, now time.Time) (*content, failure) {
 	}
 	u.touched = now
 	c.queues[u.rank].MoveToBack(u.place)
-	data, failed := u.content.Load(), failure{err: u.err, at: u.failedAt}
+	data, failed := u.content.Load(), failure{u.err, u.failedAt}
 	c.mu.Unlock()
 
 	if start {

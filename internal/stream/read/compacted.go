@@ -23,7 +23,7 @@ func (w *walk) nextEntries(window window) window {
 	}
 	// A new follower's first entries may be old when they arrive, and only their date tells.
 	first := entries[0]
-	if w.mayBeCompacted(first.arrived, w.now) || w.mayBeCompacted(time.UnixMilli(first.TimeMs), w.now) || w.mayBeErased(first.Entry) {
+	if w.mayBeCompacted(first.arrived, w.now) || w.mayBeCompacted(time.UnixMilli(first.TimeMs), w.now) {
 		return nil
 	}
 	return entries

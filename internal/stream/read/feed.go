@@ -77,15 +77,13 @@ func (b *bandFollower) watch(after catalog.Revision) {
 	b.stopFeed = stop
 	b.fetched = time.Now()
 	b.mu.Unlock()
-	b.r.feeds.Add(1)
-	b.r.spawn(func(context.Context) {
-		defer b.r.feeds.Add(-1)
-		b.feed(ctx, after)
-	})
+	b.r.spawn(func(context.Context) { b.feed(ctx, after) })
 }
 
 // feed begins each further watch with a read, so it needs nothing from the one before.
 func (b *bandFollower) feed(ctx context.Context, after catalog.Revision) {
+	b.r.feeds.Add(1)
+	defer b.r.feeds.Add(-1)
 	keys := b.id.After(0)
 	keys.PutsOnly = true
 	keys.Nearby = true

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/damage"
-	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -45,9 +44,6 @@ type PartitionFetch struct {
 	LogStartOffset, HighWatermark record.Offset
 	Old                           bool // Offset is older than the entries in memory
 	Err                           error
-
-	stable *record.Offset
-	erased *index.Root // see table
 }
 
 // Next returns the offset at which the consumer goes on after this answer.
@@ -81,8 +77,6 @@ type Limits struct {
 	MaxWait            time.Duration
 	// MarkAtOnce ends the wait for a consumer in a hole, once no event is on its way.
 	MarkAtOnce bool
-	// CommittedOnly is Kafka's read_committed.
-	CommittedOnly bool
 }
 
 // A place is a partition, with where its entries are.
@@ -91,12 +85,11 @@ type place struct {
 	partition int32
 	lane      lane.ID
 	slot      lane.Slot
-	erased    *index.Root // see table; only in a fetch
 }
 
 func placeOf(t *topic.Topic, partition int32) place {
 	id, slot := t.Place(partition)
-	return place{topic: t, partition: partition, lane: id, slot: slot}
+	return place{t, partition, id, slot}
 }
 
 func (p place) claimant() claimant { return claimant(p.lane)*lane.Slots + claimant(p.slot) }
@@ -107,7 +100,6 @@ func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limit
 	began := time.Now()
 	f := r.newFetch(wants)
 	f.mostBytes = overCollection * max(limits.MaxBytes, limits.MinBytes)
-	f.committedOnly = limits.CommittedOnly
 	defer f.close()
 	r.archive.fillStarts(ctx, wants)
 	f.confirm(ctx)
@@ -144,12 +136,8 @@ func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limit
 		if !f.loading {
 			loaded = nil // other fetches' loads are no reason to look again
 		}
-		if !f.undecided {
-			f.decided = nil
-		}
 		select {
 		case <-f.wake:
-		case <-f.decided:
 		case <-loaded:
 			time.Sleep(settleTime)
 		case <-timer.C:
@@ -173,8 +161,7 @@ type fetch struct {
 	lanes   map[lane.ID]*laneUse
 	wake    chan struct{}
 
-	mostBytes     int // to collect
-	committedOnly bool
+	mostBytes int // to collect
 
 	// Of the last collect.
 	now       time.Time
@@ -183,8 +170,6 @@ type fetch struct {
 	loading   bool
 	expecting bool // a block that is being preloaded
 	failed    bool
-	undecided bool // a transaction holds up a want
-	decided   <-chan struct{}
 	claimed   []claim
 	putOff    []int // wants that are collected again, in a last pass
 	lastPass  bool
@@ -312,8 +297,6 @@ func (f *fetch) collect() {
 	f.bytes = 0
 	f.loading = false
 	f.expecting = false
-	f.undecided = false
-	f.decided = nil
 	f.claimed = f.claimed[:0]
 	f.putOff = f.putOff[:0]
 	f.shutOut = f.shutOut[:0]
@@ -346,7 +329,6 @@ func (f *fetch) collectOne(i int) {
 	w, c := &f.wants[i], &f.cursors[i]
 	window := *c.follower.window.Load()
 	w.Batches = w.Batches[:0]
-	w.stable = nil
 	w.HighWatermark = window.end(c.slot)
 	if c.from > w.Offset {
 		w.HighWatermark = max(w.HighWatermark, c.from) // a plan can know more than the window does
@@ -364,7 +346,7 @@ func (f *fetch) collectOne(i int) {
 		f.expecting = true
 	default:
 		walk := walk{fetch: f, index: i, want: w, ready: ready, from: c.from, next: c.from, covered: c.from, lookedAhead: c.lookedAhead}
-		walk.place = place{w.Topic, w.Partition, c.follower.id, c.slot, w.erased}
+		walk.place = place{w.Topic, w.Partition, c.follower.id, c.slot}
 		walk.run(window)
 		c.from = walk.from
 		c.lookedAhead = c.lookedAhead || walk.aheadPieces > 1

@@ -17,33 +17,16 @@ type Lag struct {
 // Lag estimates w's lag from the entries in memory. It knows nothing of a lane that
 // this broker has neither written nor served lately. It is a hint: no answer rests on it.
 func (r *Reader) Lag(w *PartitionFetch, now time.Time) (_ Lag, known bool) {
-	entries, slot := r.windowOf(w)
-	return entries.lag(slot, max(w.Offset, 0), now), len(entries) > 0
-}
-
-// Waited is Lag.Age, without the time that the event took to be committed.
-func (r *Reader) Waited(w *PartitionFetch, now time.Time) time.Duration {
-	entries, slot := r.windowOf(w)
-	offset := max(w.Offset, 0)
-	if offset >= entries.end(slot) {
-		return 0
-	}
-	if from := entries.from(slot, offset); from != nil {
-		return now.Sub(from[0].arrived)
-	}
-	return entries.lag(slot, offset, now).Age
-}
-
-func (r *Reader) windowOf(w *PartitionFetch) (window, lane.Slot) {
 	if !w.Topic.Has(w.Partition) {
-		return nil, 0
+		return Lag{}, false
 	}
 	id, slot := w.Topic.Place(w.Partition)
 	band := r.followed(id.Band())
 	if band == nil {
-		return nil, 0
+		return Lag{}, false
 	}
-	return *band.lane(id).window.Load(), slot
+	entries := *band.lane(id).window.Load()
+	return entries.lag(slot, max(w.Offset, 0), now), len(entries) > 0
 }
 
 func (w window) lag(slot lane.Slot, offset record.Offset, now time.Time) Lag {

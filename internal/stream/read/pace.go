@@ -16,13 +16,6 @@ const (
 	// Below busyBytesPerSecond of writes there is less and less to disturb, and
 	// the allowance grows in proportion. An idle broker replays at full speed.
 	busyBytesPerSecond = 4 << 20
-	// On a broker that writes, loads begin at firstBytesPerSecond and double in each doublingTime.
-	// Replies then show a narrow link before loads have filled it.
-	writingBytesPerSecond = 128 << 10
-	firstBytesPerSecond   = 1 << 20
-	doublingTime          = 400 * time.Millisecond
-	// loadAhead keeps loads ahead of the replies on a full link.
-	loadAhead = 1.5
 	// paceBurst is how much of an unused allowance is kept.
 	paceBurst = 100 * time.Millisecond
 	// paceTick is how soon a fetch that was held back looks again.
@@ -48,11 +41,6 @@ type pace struct {
 	credit    float64 // bytes; a load may take it below zero
 	at        time.Time
 	sleeping  bool
-
-	began, asked time.Time // of the first and the last of a row of loads
-
-	room      float64 // on the link, in bytes a second
-	roomKnown time.Time
 }
 
 // advance brings p up to now, and returns the most credit that it may have.
@@ -66,31 +54,10 @@ func (p *pace) advance(now time.Time) (burst float64) {
 	if !p.neighbour {
 		allowance *= max(1, busyBytesPerSecond/max(p.written, 1))
 	}
-	if p.written > writingBytesPerSecond {
-		if now.Sub(p.asked) > replayLife {
-			p.began = now
-		}
-		allowance = min(allowance, firstBytesPerSecond*math.Exp2(float64(now.Sub(p.began))/float64(doublingTime)))
-	}
-	if now.Sub(p.roomKnown) < replayLife {
-		allowance = min(allowance, loadAhead*p.room)
-	}
 	rate := max(catchUp*p.chased, allowance)
 	burst = rate * paceBurst.Seconds()
 	p.credit = min(p.credit+rate*seconds, burst)
 	return burst
-}
-
-// LinkHasRoomFor takes the rate at which a replay has filled the link. Loads then come no faster
-// than they can be sent, since they may cross that link too. Of several rates the highest counts.
-func (r *Reader) LinkHasRoomFor(bytesPerSecond float64) {
-	p, now := r.pace, time.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if bytesPerSecond > p.room || now.Sub(p.roomKnown) > time.Second {
-		p.room = bytesPerSecond
-		p.roomKnown = now
-	}
 }
 
 func (p *pace) setNeighbour(neighbour bool) {
@@ -116,9 +83,7 @@ func (p *pace) wrote(bytes int, own bool, replays int, now time.Time) {
 func (p *pace) take(bytes int, rank rank, now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	burst := p.advance(now)
-	p.asked = now
-	if p.credit > 0 && rank == needed || p.credit > burst/2 {
+	if burst := p.advance(now); p.credit > 0 && rank == needed || p.credit > burst/2 {
 		p.credit -= float64(bytes)
 		return true
 	}

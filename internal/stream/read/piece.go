@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -25,8 +24,6 @@ type piece struct {
 	group int
 	paced bool
 	empty bool // it is all holes
-	// hidden are the offsets of its entry that a fetch must not see, in order. See stable.go.
-	hidden []offsetRange
 }
 
 func entryPiece(e *lane.Entry, slot lane.Slot) piece {
@@ -84,14 +81,10 @@ func batchBytes(run tablefile.Run) int {
 
 // batches returns p's records from its unit. Their offsets are less p.First.
 func (p *piece) batches(c *content, at place) ([]byte, error) {
-	if p.entry == nil {
-		return c.runs[at.partition], nil
+	if p.entry != nil {
+		return p.entry.Batches(c.block, at.slot)
 	}
-	batches, err := p.entry.Batches(c.block, at.slot)
-	if err != nil || p.hidden == nil {
-		return batches, err
-	}
-	return p.withoutHidden(batches)
+	return c.runs[at.partition], nil
 }
 
 // load fetches and decodes p's unit.
@@ -101,7 +94,7 @@ func (r *Reader) load(ctx context.Context, p *piece) (*content, error) {
 		if err != nil {
 			return nil, err
 		}
-		block, err := segment.DecodeCopy(stored)
+		block, err := segment.Decode(stored, nil)
 		if err != nil {
 			return nil, fmt.Errorf("%v: %w", p.entry.Block, err)
 		}
@@ -115,7 +108,6 @@ func (r *Reader) load(ctx context.Context, p *piece) (*content, error) {
 	}
 	r.decoding <- struct{}{}
 	defer func() { <-r.decoding }()
-	defer headroom.Expect(int64(p.unitBytes())).Done()
 	c := &content{runs: make(map[int32][]byte, len(group.Runs))}
 	runs := group.Runs
 	var builder record.Builder
@@ -167,7 +159,7 @@ type blockBatch struct {
 
 type wantedBlock struct {
 	segment.Ref
-	stored []byte // a part of the whole GET, which it keeps in memory
+	stored []byte
 	err    error
 }
 
@@ -208,7 +200,8 @@ func (l *blockLoader) fetch(ctx context.Context, wanted []*wantedBlock) {
 			data, err := l.store.Get(ctx, near[0].Segment, objstore.Range{Offset: start, Length: end - start})
 			for _, w := range near {
 				if w.err = err; err == nil {
-					w.stored = data[w.Offset-start:][:w.Length]
+					// A copy, or a plain block would keep the whole GET in memory.
+					w.stored = slices.Clone(data[w.Offset-start:][:w.Length])
 				}
 			}
 		})

@@ -10,7 +10,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
@@ -29,9 +28,8 @@ type plan struct {
 	began  uint64 // by Reader.clock, before the index was read
 
 	pieces []piece
-	root   catalog.Revision // of the table that it was made from
-	start  record.Offset    // of the partition
-	resume lane.Position    // the entries after this hold what follows, if not zero
+	start  record.Offset // of the partition
+	resume lane.Position // the entries after this hold what follows, if not zero
 	err    error
 
 	// Guarded by planner.mu.
@@ -64,7 +62,7 @@ func (p *planner) find(at place, offset record.Offset, now time.Time) *plan {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, plan := range slices.Backward(p.plans[at.claimant()]) {
-		if plan.made && plan.covers(offset) && !at.mayBeCompacted(plan.madeAt, now) && !at.isBeforeErasure(plan) {
+		if plan.made && plan.covers(offset) && !at.mayBeCompacted(plan.madeAt, now) {
 			plan.used = now
 			return plan
 		}

@@ -25,8 +25,7 @@ const preloadJoinTime, maxPreloadJoinTime = 2 * time.Millisecond, 6 * time.Milli
 // It is only a short cut. A block that is not preloaded, or whose GET fails, is
 // loaded by the fetch that needs it.
 type preloader struct {
-	r    *Reader
-	thin thinSegments
+	r *Reader
 
 	mu      sync.Mutex
 	waiting map[string][]preload // by segment
@@ -69,14 +68,12 @@ func (p *preloader) fetch(ctx context.Context, name string) {
 	}
 	ctx, cancel := context.WithTimeout(objstore.Urgent(ctx), loadTimeout)
 	defer cancel()
-	if !p.thin.serve(ctx, p.r.blocks.store, blocks) {
-		p.r.blocks.fetch(ctx, slices.Clone(blocks)) // which sorts them
-	}
+	p.r.blocks.fetch(ctx, slices.Clone(blocks)) // which sorts them
 
 	for i, l := range preloads {
 		var data *content
 		if blocks[i].err == nil {
-			if block, err := segment.DecodeCopy(blocks[i].stored); err == nil {
+			if block, err := segment.Decode(blocks[i].stored, nil); err == nil {
 				data = &content{block: block}
 			}
 		}

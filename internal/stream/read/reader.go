@@ -36,7 +36,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -58,7 +57,6 @@ type Config struct {
 	Catalog    catalog.Reader
 	Store      objstore.Store
 	Topics     *topic.Registry
-	Ledger     *txn.Ledger // needed only for events of transactions
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
@@ -174,14 +172,6 @@ func (r *Reader) spawn(work func(context.Context)) (started bool) {
 // Staged keeps a block that this broker is uploading.
 func (r *Reader) Staged(ref segment.Ref, block *segment.Block) {
 	r.tail.insert(blockKey(ref), &content{block: block}, cap(block.Data))
-}
-
-// Held returns a block that is still in memory, or nil.
-func (r *Reader) Held(ref segment.Ref) *segment.Block {
-	if data := r.tail.peek(blockKey(ref)).Load(); data != nil {
-		return data.block
-	}
-	return nil
 }
 
 // Committed takes an entry that this broker knows to be in the catalog, and wakes the fetches that wait for it.

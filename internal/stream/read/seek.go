@@ -34,13 +34,9 @@ type Seek struct {
 	Topic     *topic.Topic
 	Partition int32
 	Timestamp int64
-	// CommittedOnly makes the last stable offset the partition's end.
-	CommittedOnly bool
 
-	// Undecided then has the first offset of each transaction that keeps it below the true end.
-	Undecided map[lane.Ticket]record.Offset
-	Offset    record.Offset
-	Err       error
+	Offset record.Offset
+	Err    error
 }
 
 // ListOffsets answers seeks as of the moment of the call, or later.
@@ -68,11 +64,6 @@ func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
 		_, refreshErr = r.refresh(ctx, bands)
 	}
 
-	var unstable map[int]bool
-	if refreshErr == nil {
-		unstable, refreshErr = r.findUnstable(ctx, seeks)
-	}
-
 	var searches errgroup.Group
 	searches.SetLimit(maxParallelSeeks)
 	defer searches.Wait()
@@ -89,16 +80,13 @@ func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
 		if target != Earliest {
 			end = followers[at.lane.Band()].lane(at.lane).window.Load().end(at.slot)
 		}
-		if target == Latest && !unstable[i] {
+		if target == Latest {
 			s.Offset = end
 			continue
 		}
 		searches.Go(func() error {
 			s.Err = r.archive.lookup(ctx, s.Topic, func(root *index.Root, starts index.Offsets) error {
 				search := search{r: r, place: at, root: root, from: starts.At(s.Partition), end: end}
-				if unstable[i] {
-					return search.runStable(ctx, target, s)
-				}
 				return search.run(ctx, target, s)
 			})
 			if s.Err != nil && s.Err != topic.ErrNotFound {

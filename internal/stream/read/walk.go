@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
 // A partition loads this far past what it can return. The store takes 100 ms
@@ -45,7 +44,6 @@ type walk struct {
 
 	aheadPieces, aheadBytes int
 	lookedAhead             bool // in an earlier walk
-	refused                 bool // a cache would not load a piece, so it would load no later one either
 }
 
 func (w *walk) run(window window) {
@@ -57,7 +55,7 @@ func (w *walk) run(window window) {
 		}
 		// A plan can end before a hole does.
 		onlyHoles := w.from > began && w.from == w.next
-		again = onlyHoles && w.want.stable == nil && w.from < w.want.HighWatermark && w.want.Err == nil
+		again = onlyHoles && w.from < w.want.HighWatermark && w.want.Err == nil
 	}
 	if n := len(w.want.Batches); n > 0 {
 		w.want.Batches[n-1].stretchTo(w.covered)
@@ -68,9 +66,6 @@ func (w *walk) run(window window) {
 // usually means that it was folded and swept, and a plan will find its events.
 func (w *walk) throughWindow(entries window) bool {
 	for _, e := range entries {
-		if w.want.stable != nil {
-			break
-		}
 		if w.ready != nil && e.Position > w.ready.Position {
 			w.cursors[w.index].follower.noteTailed(w.slot)
 			w.expecting = true
@@ -79,15 +74,6 @@ func (w *walk) throughWindow(entries window) bool {
 		p := entryPiece(e.Entry, w.slot)
 		if p.First == p.End {
 			continue
-		}
-		switch w.screen(&p) {
-		case lane.Undecided:
-			w.cursors[w.index].follower.noteTailed(w.slot)
-		case lane.Unknown:
-			if w.next == w.from {
-				w.want.stable = nil
-				return false // the table has its events
-			}
 		}
 		if p.empty {
 			w.pass(&p, true)
@@ -138,7 +124,7 @@ func (w *walk) throughPlan(window window) {
 		}
 		return
 	}
-	for w.throughPieces(plan) && w.want.stable == nil && w.next < w.want.HighWatermark {
+	for w.throughPieces(plan) && w.next < w.want.HighWatermark {
 		// A page group can end inside an entry's run, whose start must not be repeated.
 		if entries := w.nextEntries(window); entries != nil && entries[0].Runs[w.slot].First == w.next {
 			w.throughWindow(entries)
@@ -164,13 +150,7 @@ func (w *walk) throughPieces(plan *plan) bool {
 		w.expectPages(pieces)
 	}
 	for i := range pieces {
-		if w.want.stable != nil {
-			return false
-		}
 		p := new(pieces[i]) // plans are shared
-		if w.screen(p) == lane.Unknown {
-			w.r.plans.drop(w.place, plan) // the next finds its events in the table
-		}
 		p.paced = p.paced && !w.brieflyBehind
 		if p.empty {
 			w.pass(p, true)
@@ -218,8 +198,7 @@ func (w *walk) ask(p *piece, c *cache, d demand) (*content, failure) {
 	urgent := d.rank == needed && w.lastPass
 	if urgent || !p.inPages() || !w.r.pages.isDear(p.key()) || c.has(p.key()) {
 		data, failed := c.ask(p, d, w.now)
-		w.refused = w.refused || failed.refused
-		if failed.refused && d.rank == needed && len(w.shutOut) < maxShutOut {
+		if data == nil && d.rank == needed && len(w.shutOut) < maxShutOut && !c.has(p.key()) {
 			w.shutOut = append(w.shutOut, shutOut{*p, c, d.who})
 		}
 		return data, failed
@@ -254,7 +233,7 @@ func (w *walk) pay(bytes int) bool {
 func (w *walk) done() bool {
 	aheadBytes := max(maxAheadBytes, aheadFetches*min(w.want.MaxBytes, maxAheadFetchBytes))
 	farEnough := w.aheadPieces >= maxAheadPieces || w.aheadBytes >= aheadBytes
-	return w.want.Err != nil || farEnough || w.refused || w.stopped && w.lookedAhead
+	return w.want.Err != nil || farEnough || w.stopped && w.lookedAhead
 }
 
 // visit takes p from a cache, or asks for it. It returns a failure only for the

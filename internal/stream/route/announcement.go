@@ -23,27 +23,13 @@ type announcement struct {
 	MaxLevel level.Level `json:"MaxLevel,omitempty"`
 	// WriterEvents is the broker's Config.WriterEvents.
 	WriterEvents int `json:"WriterEvents,omitempty"`
-	// Writer is in the names of its segments.
-	Writer string `json:"Writer,omitempty"`
 }
 
 func brokerKey(id int32) string { return fmt.Sprintf("%s%010d", brokerPrefix, id) }
 
 func (r *Router) announce(ctx context.Context) {
-	value := brokerFormat.Marshal(announcement{Broker: r.cfg.Self, MaxLevel: level.Newest, WriterEvents: r.cfg.WriterEvents, Writer: r.cfg.Cluster.Writer()})
+	value := brokerFormat.Marshal(announcement{Broker: r.cfg.Self, MaxLevel: level.Newest, WriterEvents: r.cfg.WriterEvents})
 	r.cfg.Cluster.Announce(ctx, brokerKey(r.cfg.Self.ID), value, brokerTTL)
-}
-
-// HTTPByWriter returns the HTTP address of each of the Announcements, by its broker's cluster.Cluster.Writer.
-func HTTPByWriter(items []catalog.Item) map[string]string {
-	addresses := map[string]string{}
-	for _, item := range items {
-		var a announcement
-		if brokerFormat.Unmarshal(item.Value, &a) == nil && a.Writer != "" && a.HTTPPort != 0 {
-			addresses[a.Writer] = net.JoinHostPort(a.Host, strconv.Itoa(int(a.HTTPPort)))
-		}
-	}
-	return addresses
 }
 
 // DecodeAnnouncement names the broker of one of the Announcements, and returns the

@@ -17,15 +17,12 @@ const (
 	// noticingTime is taken off the end of an absence. No client connects, gives up and goes on elsewhere in so little.
 	// Without it, the clients that come just as a broker wakes would lose their new connections.
 	noticingTime = 500 * time.Millisecond
-	// shortPause is less than one that can cost the lease, of which a third may have run when it begins.
-	shortPause = brokerTTL * 5 / 8
 )
 
 // A wakefulness is what a broker knows of its own pauses.
 type wakefulness struct {
 	running time.Time // when it last was
 	woke    time.Time // from its last pause that was longer than brokerTTL
-	stirred time.Time // from its last that was longer than shortPause
 }
 
 // lastPause returns when the last pause ended. One that has not been noted yet ends now.
@@ -39,17 +36,6 @@ func (w *wakefulness) lastPause() time.Time {
 	return w.woke
 }
 
-// lastShortPause is lastPause for those over shortPause.
-func (w *wakefulness) lastShortPause() time.Time {
-	if w == nil {
-		return time.Time{}
-	}
-	if now := time.Now(); now.Sub(w.running) > shortPause {
-		return now
-	}
-	return w.stirred
-}
-
 // watchForPauses lets a broker know of a pause as it wakes, before the catalog can tell it.
 func (r *Router) watchForPauses(ctx context.Context) {
 	defer r.wakefulness.Store(nil)
@@ -57,8 +43,7 @@ func (r *Router) watchForPauses(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		running := time.Now() // first, so that a pause between these lines is seen next time
-		before := r.wakefulness.Load()
-		r.wakefulness.Store(&wakefulness{running: running, woke: before.lastPause(), stirred: before.lastShortPause()})
+		r.wakefulness.Store(&wakefulness{running: running, woke: r.wakefulness.Load().lastPause()})
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -67,18 +52,14 @@ func (r *Router) watchForPauses(ctx context.Context) {
 	}
 }
 
-// AwaySince reports whether, since a moment, this broker has been paused for longer than its lease had left,
+// AwaySince reports whether, since a moment, this broker has been paused for longer than its lease,
 // or out of the routing while another broker stayed in it. It goes by the latest news: see Sync.
 //
 // A stall of the catalog does not count. It ends every lease, so that no broker acts behind
 // another's back, and all clients would have to reconnect at once.
 func (r *Router) AwaySince(moment time.Time) bool {
 	moment = moment.Add(noticingTime)
-	latest, awake := r.news.Load(), r.wakefulness.Load()
-	// A lapse that comes with a pause is this broker's own, even if the others have gone since.
-	stirred := awake.lastShortPause()
-	pausedAndLapsed := stirred.After(moment) && latest.lapsed.Sub(stirred).Abs() < brokerTTL
-	return latest.away.After(moment) || awake.lastPause().After(moment) || pausedAndLapsed
+	return r.news.Load().away.After(moment) || r.wakefulness.Load().lastPause().After(moment)
 }
 
 // LastLapse returns when this broker last found itself gone from the routing, or back, for any reason.

@@ -73,31 +73,3 @@ func TestAPauseIsKnownAtOnceAndWithoutTheCatalog(t *testing.T) {
 		}
 	})
 }
-
-// The other broker does this one's work and then dies, so that the leases end one by one, as in a stall.
-func TestAShortPauseThatCostsTheLeaseIsAnAbsenceThoughNobodyStayed(t *testing.T) {
-	self, other := Broker{ID: 1}, Broker{ID: 2}
-	for untilLapse, want := range map[time.Duration]bool{0: true, time.Minute: false} {
-		synctest.Test(t, func(t *testing.T) {
-			r, opened := new(Router), time.Now()
-			r.news.Store(new(news))
-			hear := func(announced map[Broker]catalog.Revision) {
-				latest := &news{announced: announced}
-				latest.noteLapse(r.news.Load(), self, false)
-				r.news.Store(latest)
-			}
-			hear(map[Broker]catalog.Revision{self: 1, other: 2})
-			r.wakefulness.Store(&wakefulness{running: opened})
-			time.Sleep(brokerTTL * 3 / 4)
-			go r.watchForPauses(t.Context())
-			time.Sleep(untilLapse)
-
-			hear(map[Broker]catalog.Revision{other: 2})
-			hear(nil)
-			hear(map[Broker]catalog.Revision{self: 3})
-			if got := r.AwaySince(opened); got != want || r.AwaySince(time.Now()) {
-				t.Errorf("with a lapse %v after the pause, stale are the old connection: %v, and a new one: %v", untilLapse, got, r.AwaySince(time.Now()))
-			}
-		})
-	}
-}

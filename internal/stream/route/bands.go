@@ -173,23 +173,3 @@ func (s *spread) writerFor(run stretch) int {
 	}
 	return neighbour
 }
-
-// plentyBands is how many bands for each broker make it needless to split one for a new topic.
-const plentyBands = 8
-
-// hasBandsForAll reports whether the lanes before this one are enough to keep every broker busy. Thousands of
-// small topics that were each dealt out by themselves would give every writer a part of nearly every band.
-func (s *spread) hasBandsForAll(id int) bool {
-	return id >= plentyBands*lane.BandLanes*len(s.candidates)
-}
-
-// placeWholeBands gives each lane to the writer of the one before it in its band, or else to the lightest.
-func (s *spread) placeWholeBands(lanes stretch) {
-	for id := lanes.first; id < lanes.end; id++ {
-		if s.bandOf(id-1) == s.bandOf(id) {
-			s.give(id, s.owners[id-1])
-		} else {
-			s.give(id, s.lightest())
-		}
-	}
-}

@@ -66,8 +66,8 @@ func (s *spread) countFull(full map[int32]fullWriter) (n int) {
 	return n
 }
 
-// shortage judges a pool by those of its writers that are full. staying counts those that are not being released.
-func (s *spread) shortage(full map[int32]fullWriter, staying, configured int) shortage {
+// shortage judges a pool by those of its writers that are full.
+func (s *spread) shortage(full map[int32]fullWriter, configured int) shortage {
 	least := int(leastCapacity * float64(configured))
 
 	var crowd, lone []int // the loads of full writers
@@ -89,7 +89,7 @@ func (s *spread) shortage(full map[int32]fullWriter, staying, configured int) sh
 		return max(int(fullMargin*float64(loads[len(loads)/2])), least, 1)
 	}
 	switch {
-	case len(crowd) > 0 && 2*len(crowd) >= staying:
+	case len(crowd) > 0 && 2*len(crowd) >= len(s.writers):
 		return shortage{capacity: plannedFor(crowd), writers: len(s.candidates)}
 	case len(lone) > 0:
 		return shortage{capacity: plannedFor(lone), writers: len(s.writers) + len(lone)}
@@ -98,7 +98,7 @@ func (s *spread) shortage(full map[int32]fullWriter, staying, configured int) sh
 }
 
 // noteFull takes in the brokers that say that they are full now.
-func (p *planner) noteFull(full map[int32][]int32, now time.Time) {
+func (p *planner) noteFull(full map[int32]traffic, now time.Time) {
 	before := p.full
 	p.full = map[int32]fullWriter{}
 	if now.Sub(p.recruited) < moveTime {

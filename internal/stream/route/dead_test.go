@@ -23,7 +23,7 @@ func TestDeadLanesTakeNoMemory(t *testing.T) {
 		cat := catalog.NewMemory()
 		free := envelope.Format{Tag: "TC", Version: 1}.Marshal(topic.Cell(deadLanes * lane.Slots))
 		must(cat.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(topic.SentinelKey, free)}}))
-		cfg := Config{Catalog: cat, Logger: slog.Default(), Self: Broker{ID: 1}, Traffic: func() map[lane.ID]slotWork { return nil }}
+		cfg := Config{Catalog: cat, Logger: slog.Default(), Self: Broker{ID: 1}, Traffic: func() map[lane.ID]int { return nil }}
 		cfg.Cluster = must(cluster.Join(t.Context(), cat, objstore.NewMemory()))
 		cfg.Topics = must(topic.Open(t.Context(), cat, cfg.Cluster, cfg.Logger))
 		must(cfg.Topics.Create(t.Context(), topic.Spec{Name: "left", Partitions: 1}))

@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -33,31 +34,28 @@ func (v Viewpoint) Astray() Viewpoint {
 // Sync reads the routing now.
 func (v Viewpoint) Sync(ctx context.Context) error { return v.router.Sync(ctx) }
 
-// Left returns the slots of a lane that was lately routed to this broker which are routed to another,
-// or have been at some moment since the one given. A client may then have sent to both.
-func (v Viewpoint) Left(id lane.ID, since time.Time) (left lane.SlotSet) {
+// Left reports whether a lane that was lately routed to this broker is routed to another,
+// or has been at some moment since the one given. A client may then have sent to both.
+func (v Viewpoint) Left(id lane.ID, since time.Time) bool {
 	r := v.router
-	here := r.Current().InZone(v.zone).slotsAt(id, r.cfg.Self.ID)
+	here := r.Current().InZone(v.zone).Lane(id).ID == r.cfg.Self.ID
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	past, known := r.past[id]
 	if past.presumed && v.astray {
-		return 0
+		return false
 	}
-	if past.returned.After(since) {
-		left = here
+	if here {
+		return past.returned.After(since)
 	}
-	if known && time.Since(past.had) < staleFor {
-		left |= allSlots &^ here
-	}
-	return left
+	return known && time.Since(past.had) < staleFor
 }
 
 // Lapsed reports whether a lane is routed here, but this broker has been out of the routing since
 // a moment. Unlike Left, it does not need the broker to have seen that, which a paused one may not.
 func (v Viewpoint) Lapsed(id lane.ID, since time.Time) bool {
 	r := v.router
-	return r.news.Load().lapsed.After(since) && r.Current().InZone(v.zone).slotsAt(id, r.cfg.Self.ID) != 0
+	return r.news.Load().lapsed.After(since) && r.Current().InZone(v.zone).Lane(id).ID == r.cfg.Self.ID
 }
 
 // Departures returns when each lane that was lately routed to this broker left it.
@@ -85,59 +83,36 @@ func (t *Table) Departed(id lane.ID) (latest time.Time) {
 
 // Departures says when lanes left a broker. It never changes, and the zero value has none.
 type Departures struct {
-	left   map[lane.ID]departure
+	left   map[lane.ID]time.Time
 	latest time.Time
-}
-
-// A departure is the slots of a lane that have left, and when the last did.
-type departure struct {
-	slots lane.SlotSet
-	at    time.Time
 }
 
 // AnySince reports whether a lane has left after a moment.
 func (d Departures) AnySince(moment time.Time) bool { return d.latest.After(moment) }
 
-// Of returns when a lane or a slot of it last left, or the zero time if it is here or has not been lately.
-func (d Departures) Of(id lane.ID) time.Time { return d.left[id].at }
+// Of returns when a lane left, or the zero time if it is here or has not been lately.
+func (d Departures) Of(id lane.ID) time.Time { return d.left[id] }
 
-// OfSlot is Of, or the zero time if that slot is not among those that left.
-func (d Departures) OfSlot(id lane.ID, slot lane.Slot) time.Time {
-	if left := d.left[id]; left.slots.Has(slot) {
-		return left.at
-	}
-	return time.Time{}
-}
-
-// after returns the Departures that follow d when a broker's slots change from before to after.
-func (d Departures) after(before, after map[lane.ID]lane.SlotSet, now time.Time) Departures {
-	next := Departures{left: map[lane.ID]departure{}}
+// after returns the Departures that follow d when a broker's lanes change from before to after.
+func (d Departures) after(before, after []lane.ID, now time.Time) Departures {
+	next := Departures{left: map[lane.ID]time.Time{}}
 	for id, left := range d.left {
-		left.slots &^= after[id]
-		if left.slots != 0 && now.Sub(left.at) < staleFor {
+		if now.Sub(left) < staleFor {
 			next.left[id] = left
 		}
 	}
-	for id, had := range before {
-		if gone := had &^ after[id]; gone != 0 {
-			next.left[id] = departure{slots: next.left[id].slots | gone, at: now}
-		}
+	for _, id := range before {
+		next.left[id] = now
+	}
+	for _, id := range after {
+		delete(next.left, id)
 	}
 	for _, left := range next.left {
-		if left.at.After(next.latest) {
-			next.latest = left.at
+		if left.After(next.latest) {
+			next.latest = left
 		}
 	}
 	return next
-}
-
-// slotsOf returns all that is routed to a broker.
-func (t *Table) slotsOf(broker int32) map[lane.ID]lane.SlotSet {
-	slots := map[lane.ID]lane.SlotSet{}
-	for _, id := range t.LanesOf(broker) {
-		slots[id] = t.slotsAt(id, broker)
-	}
-	return slots
 }
 
 // A lanePast is what a Router remembers of a lane that it has had.
@@ -172,16 +147,17 @@ func (r *Router) remember(old, next *Table) {
 	next.departures = map[string]Departures{}
 	// The clients of no other zone are sent here.
 	for _, zone := range []string{anyZone, self.Zone} {
-		had, has := old.InZone(zone).slotsOf(self.ID), next.InZone(zone).slotsOf(self.ID)
-		maps.DeleteFunc(had, func(id lane.ID, _ lane.SlotSet) bool { return next.topics.Dead(id) })
+		before, after := old.InZone(zone), next.InZone(zone)
+		had := slices.DeleteFunc(before.LanesOf(self.ID), next.topics.Dead)
+		has := after.LanesOf(self.ID)
 		next.departures[zone] = old.departures[zone].after(had, has, now)
-		for id, slots := range has {
-			if past, known := r.past[id]; known && slots&^had[id] != 0 {
+		for _, id := range has {
+			if past, known := r.past[id]; known && before.Lane(id).ID != self.ID {
 				past.returned = now
 				r.past[id] = past
 			}
 		}
-		for id := range had {
+		for _, id := range had {
 			r.past[id] = lanePast{had: now, returned: r.past[id].returned}
 		}
 	}

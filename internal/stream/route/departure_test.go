@@ -37,18 +37,18 @@ func TestABrokerKnowsWhichLanesHaveLeftIt(t *testing.T) {
 				t.Errorf("%s has left: %v", what, got)
 			}
 		}
-		expect("a lane that moved", first.From(anyZone).Left(moved, sent) == allSlots, true)
-		expect("a lane that stayed", first.From(anyZone).Left(kept, sent) != 0, false)
-		expect("a lane that was never there", second.From(anyZone).Astray().Left(kept, sent) != 0, false)
-		expect("a lane that moved, for a client that is astray", first.From(anyZone).Astray().Left(moved, sent) == allSlots, true)
+		expect("a lane that moved", first.From(anyZone).Left(moved, sent), true)
+		expect("a lane that stayed", first.From(anyZone).Left(kept, sent), false)
+		expect("a lane that was never there", second.From(anyZone).Astray().Left(kept, sent), false)
+		expect("a lane that moved, for a client that is astray", first.From(anyZone).Astray().Left(moved, sent), true)
 
 		time.Sleep(staleFor)
-		expect("a lane that moved long ago", first.From(anyZone).Left(moved, time.Now()) != 0, false)
+		expect("a lane that moved long ago", first.From(anyZone).Left(moved, time.Now()), false)
 
 		stopSecond()
 		time.Sleep(2 * brokerTTL)
-		expect("a lane that was away since the batch was sent", first.From(anyZone).Left(moved, sent) == allSlots, true)
-		expect("a lane that was back before that", first.From(anyZone).Left(moved, time.Now()) != 0, false)
+		expect("a lane that was away since the batch was sent", first.From(anyZone).Left(moved, sent), true)
+		expect("a lane that was back before that", first.From(anyZone).Left(moved, time.Now()), false)
 	})
 }
 
@@ -96,14 +96,14 @@ func TestARestartedBrokerKnowsThatItsLanesHaveLeft(t *testing.T) {
 		defer stop()
 
 		from, elsewhere := restarted.From(anyZone), other.Current().LanesOf(1)[0]
-		if from.Left(elsewhere, time.Now()) != allSlots {
+		if !from.Left(elsewhere, time.Now()) {
 			t.Error("it would write a batch without a sequence number behind its successors")
 		}
-		if from.Left(restarted.Current().LanesOf(0)[0], time.Now()) != 0 {
+		if from.Left(restarted.Current().LanesOf(0)[0], time.Now()) {
 			t.Error("it would refuse a lane of its own")
 		}
 		time.Sleep(staleFor)
-		if from.Left(elsewhere, time.Now()) != 0 {
+		if from.Left(elsewhere, time.Now()) {
 			t.Error("it still refuses when no client has metadata from its last life")
 		}
 	})
@@ -122,7 +122,7 @@ func TestARestartedBrokerKnowsThatALaneWasAwayWhenABatchCame(t *testing.T) {
 		time.Sleep(time.Second)
 		put := catalog.Put(brokerKey(cfg.Self.ID), brokerFormat.Marshal(announcement{Broker: cfg.Self}))
 		must(0, errors.Join(restarted.commit(t.Context(), nil, put), restarted.Sync(t.Context())))
-		if restarted.From(anyZone).Left(restarted.Current().LanesOf(cfg.Self.ID)[0], submitted) != allSlots {
+		if !restarted.From(anyZone).Left(restarted.Current().LanesOf(cfg.Self.ID)[0], submitted) {
 			t.Error("it would write the batch behind its successors")
 		}
 	})
@@ -138,7 +138,7 @@ func TestALaneThatIsNewerThanABrokerHasNotLeftIt(t *testing.T) {
 		created := must(cfg.Topics.Create(t.Context(), topic.Spec{Name: "new", Partitions: 400}))
 		must(0, cfg.Topics.Sync(t.Context()))
 		for _, share := range created.Shares() {
-			if r.From(anyZone).Left(share.Lane, time.Now()) != 0 {
+			if r.From(anyZone).Left(share.Lane, time.Now()) {
 				t.Errorf("lane %d has left", share.Lane)
 			}
 		}

@@ -49,7 +49,7 @@ type zoneLane struct {
 	id   int
 }
 
-// newFleet returns one that has had traffic, and has then been quiet.
+// newFleet returns one that has seen its writers carry their capacity, and has then been quiet.
 func newFleet(t *testing.T, capacity int, clients ...string) *fleet {
 	f := newFreshFleet(t, capacity, clients...)
 	if capacity == 0 {
@@ -61,7 +61,7 @@ func newFleet(t *testing.T, capacity int, clients ...string) *fleet {
 		s := f.table.InZone(zone).clone()
 		s.release(s.fewestWriters())
 		f.view.plan.Owners[zone] = s.ids()
-		f.planner.gauges[zone] = &gauge{used: true}
+		f.planner.gauges[zone] = &gauge{proven: capacity}
 	}
 	f.route()
 	return f

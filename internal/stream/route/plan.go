@@ -14,7 +14,6 @@ type plan struct {
 	Owners  map[string][]int32 `json:"Owners"`  // for each zone and lane, a broker's id or nobody
 	Weights []int32            `json:"Weights"` // for each lane, its traffic when the plan was made
 	// Lanes says which lanes those are, in order. Without it they are all, from zero.
-	// One that is split is there once for each slot.
 	Lanes []lane.ID `json:"Lanes,omitempty"`
 	// Capacity is what full writers have shown that one should take, in events a second. Zero if none has.
 	Capacity int `json:"Capacity,omitempty"`
@@ -27,17 +26,10 @@ type plan struct {
 // valuesFor returns what one of p's lists has for each of lanes, or else missing.
 func (p *plan) valuesFor(lanes []lane.ID, list []int32, missing int32) []int32 {
 	values := slices.Repeat([]int32{missing}, len(lanes))
-	first := 0 // of the places that lanes has for the same lane
 	for i, id := range lanes {
-		if id != lanes[first] {
-			first = i
-		}
-		at, listed, split := int(id), true, false
+		at, listed := int(id), true
 		if len(p.Lanes) > 0 {
-			at, listed, split = placesOf(p.Lanes, id)
-		}
-		if split {
-			at += i - first
+			at, listed = slices.BinarySearch(p.Lanes, id)
 		}
 		if listed && at < len(list) {
 			values[i] = list[at]

@@ -31,10 +31,6 @@ const (
 	dropTime = 15 * time.Second
 	// releaseTime is how long the load must have been low before writers are released.
 	releaseTime = 2 * time.Minute
-	// A pool with wideSurplus writers too many, as a large one has when it starts, waits only for
-	// wideReleaseTime. Each of them takes too little to pay for frequent flushes.
-	wideSurplus     = 32
-	wideReleaseTime = time.Minute
 	// storeTime is how long a new topic's lanes may stay out of the stored plan. They have
 	// brokers all the same, and many new topics then cost one write.
 	storeTime = 5 * time.Second
@@ -43,10 +39,9 @@ const (
 // A gauge follows one pool's load, which it is given once in each samplePeriod.
 type gauge struct {
 	last    int
-	recent  []int     // the demands of the last releaseTime, since writers were last recruited
-	writers int       // at the last sample
-	used    bool      // the pool has had traffic
-	idle    time.Time // the last sample before that
+	recent  []int     // the demands of the last releaseTime
+	writers int       // through all of which there were this many
+	proven  int       // see outlook
 	crowded time.Time // when half of the writers were last full
 	goal    *goal     // nil unless a move is under way
 
@@ -74,33 +69,18 @@ func (g *gauge) highest(lanes []lane.ID, traffic []int32) []int32 {
 	return highest
 }
 
-// usual returns each lane's mean traffic in those samples. A writer's stall and its backlog cancel out in it.
-func (g *gauge) usual() []int32 {
-	usual := make([]int32, len(g.lanes))
-	for i := range usual {
-		sum := 0
-		for _, sample := range g.samples {
-			sum += int(sample[i])
-		}
-		usual[i] = int32(sum / len(g.samples))
-	}
-	return usual
-}
-
 // add returns the load that has lasted for two samples. One alone may be only the
 // backlog from a slow second of the store's.
-func (g *gauge) add(load, writers int) (demand, peak int, watched time.Duration) {
+func (g *gauge) add(load, writers int) (demand, peak int, watched bool) {
 	const kept = int(releaseTime / samplePeriod)
 	demand = min(load, g.last)
 	g.last = load
-	g.used = g.used || demand > 0
-	// Writers that have never had traffic cost nothing, and nothing says how many it will need.
-	if writers > g.writers || !g.used {
+	if writers != g.writers || g.proven == 0 {
+		g.writers = writers
 		g.recent = nil
 	}
-	g.writers = writers
 	g.recent = append(g.recent[max(0, len(g.recent)+1-kept):], demand)
-	return demand, slices.Max(g.recent), time.Duration(len(g.recent)) * samplePeriod
+	return demand, slices.Max(g.recent), len(g.recent) == kept
 }
 
 // A planner is what a broker remembers while it keeps the plan.
@@ -113,9 +93,6 @@ type planner struct {
 	// See capacity.go.
 	full    map[int32]fullWriter // by id
 	learned time.Time            // when the plan's Capacity was last found or relaxed
-
-	heats map[lane.ID]heat // see split.go
-	weak  weakness
 }
 
 // plan keeps the plan for as long as this broker has the lowest id. Two that both
@@ -159,8 +136,7 @@ func (r *Router) replan(ctx context.Context, p *planner) error {
 	load, outdated := sumTraffic(t, reports.Ranges[0])
 
 	var ops []catalog.Op
-	now := time.Now()
-	next, due := p.next(t, load, now)
+	next, due := p.next(t, load, time.Now())
 	if due {
 		ops = append(ops, catalog.Put(planKey, planFormat.Marshal(next)))
 	}
@@ -173,11 +149,6 @@ func (r *Router) replan(ctx context.Context, p *planner) error {
 	err = r.commit(ctx, []catalog.Cond{catalog.Unchanged(planKey, t.from.planRevision)}, ops...)
 	if err == nil && due {
 		r.logMoves(t, next)
-		for id, since := range p.weak.since {
-			if since.Equal(now) {
-				r.cfg.Logger.Info("a writer is full with less than the others carry; moving its lanes to them", "broker", id)
-			}
-		}
 	}
 	return err
 }
@@ -185,8 +156,7 @@ func (r *Router) replan(ctx context.Context, p *planner) error {
 func (r *Router) logMoves(t *Table, next plan) {
 	moves := 0
 	writers := map[int32]bool{}
-	for zone := range next.Owners {
-		owners := next.ownersFor(zone, t.lanes)
+	for zone, owners := range next.Owners {
 		for at, before := range t.InZone(zone).ids() {
 			writers[owners[at]] = true
 			if owners[at] != before {
@@ -205,16 +175,14 @@ func (r *Router) logMoves(t *Table, next plan) {
 // A census is the sum of the brokers' reports.
 type census struct {
 	byZone map[string][]int32 // each lane's traffic at each zone's brokers, and at all
-	full   map[int32][]int32  // the traffic of each broker that is full, in each lane or slot that it has
-	loads  map[int32]int      // of each broker
-	tooHot map[lane.ID]bool   // for one of their brokers, and not split yet
+	full   map[int32]traffic  // of each broker that is full
 	writes map[bandWriter]bool
 }
 
 // sumTraffic adds up the reports, and returns the keys of those that do not count.
 func sumTraffic(t *Table, reports []catalog.Item) (c census, outdated []string) {
 	byZone := map[string][]int32{anyZone: make([]int32, len(t.lanes))}
-	c = census{byZone: byZone, full: map[int32][]int32{}, loads: map[int32]int{}, tooHot: map[lane.ID]bool{}, writes: map[bandWriter]bool{}}
+	c = census{byZone: byZone, full: map[int32]traffic{}, writes: map[bandWriter]bool{}}
 	senders := map[string]Broker{}
 	for _, b := range t.Brokers {
 		senders[trafficKey(b.ID)] = b
@@ -229,50 +197,31 @@ func sumTraffic(t *Table, reports []catalog.Item) (c census, outdated []string) 
 			outdated = append(outdated, item.Key)
 			continue
 		}
-		c.add(t, sender, report)
-	}
-	return c, outdated
-}
-
-func (c census) add(t *Table, sender Broker, r report) {
-	var all []int32
-	for id := range r.Traffic {
-		at, inUse, split := placesOf(t.lanes, id)
-		if !inUse {
-			continue
+		if report.Full {
+			c.full[sender.ID] = report.Traffic
 		}
-		parts := []int32{min(max(r.Traffic[id], 0), maxLaneTraffic)}
-		if parts[0] > 0 {
-			c.writes[bandWriter{id.Band(), sender.ID}] = true
-		}
-		_, bySlot := r.Slots[id]
-		if split {
-			slots := r.inSlots(id)
-			parts = slots[:]
-		} else if bySlot && r.tooHot(id, t.capacity) {
-			c.tooHot[id] = true
-		}
-		for i, events := range parts {
-			c.loads[sender.ID] += int(events)
-			c.byZone[anyZone][at+i] += events
+		for id, events := range report.Traffic {
+			at, inUse := slices.BinarySearch(t.lanes, id)
+			if !inUse {
+				continue
+			}
+			events = min(max(events, 0), maxLaneTraffic)
+			if events > 0 {
+				c.writes[bandWriter{id.Band(), sender.ID}] = true
+			}
+			byZone[anyZone][at] += events
 			if sender.Zone != anyZone {
-				c.byZone[sender.Zone][at+i] += events
+				byZone[sender.Zone][at] += events
 			}
 		}
-		all = append(all, parts...)
 	}
-	if r.Full {
-		c.full[sender.ID] = all
-	}
+	return c, outdated
 }
 
 // next returns the plan that follows t, and whether to store it. It is called once in each samplePeriod.
 func (p *planner) next(t *Table, c census, now time.Time) (_ plan, due bool) {
 	next := plan{Owners: map[string][]int32{}, Weights: c.byZone[anyZone], Lanes: t.lanes, Homes: t.keptHomes()}
 	calm := outlook{settled: now.Sub(t.from.since) > settleTime, rested: now.Sub(p.moved) > restTime}
-	calm.weak = p.weak.note(t, c, now)
-	// Their clients take a moment to leave.
-	maps.DeleteFunc(c.full, func(id int32, _ []int32) bool { return now.Sub(p.weak.since[id]) < replaceTime })
 	p.noteFull(c.full, now)
 	calm.anyFull = len(p.full) > 0
 
@@ -299,15 +248,9 @@ func (p *planner) next(t *Table, c census, now time.Time) (_ plan, due bool) {
 	if outgrown := p.recruited.Equal(now) && (calm.anyFull || t.mostBands() > maxKeptBands); !outgrown {
 		next.Kept = t.keptSequencers(moves)
 	}
-	maps.DeleteFunc(next.Kept, func(_ lane.Band, id int32) bool { return slices.Contains(calm.weak, id) })
-	// The slots of a lane that is split now move with the next sample, which has their traffic.
-	lanes := p.resplit(t, c, now)
-	if moves || !slices.Equal(lanes, t.lanes) {
-		// Relief moves few lanes, and must not put off all other moves for as long as some machine is weak.
-		if len(calm.weak) == 0 || !slices.Equal(lanes, t.lanes) {
-			p.moved = now
-		}
-		return next.over(lanes), true
+	if moves {
+		p.moved = now
+		return next, true
 	}
 	if calm.settled && calm.rested && len(p.full) == 0 && now.Sub(p.rehomed) >= stepTime {
 		p.rehomed = now
@@ -332,56 +275,40 @@ func (p *planner) observe(g *gauge, pool *Table, traffic []int32, o outlook, now
 		g.samples = nil
 	}
 	o.traffic = g.highest(pool.lanes, traffic)
-	o.usual = g.usual()
 	o.demand, o.peak, o.watched = g.add(pool.divisible(traffic), len(pool.writers))
-	// While writers are being released, only those that stay can fill up.
-	staying := len(pool.writers)
-	if g.goal != nil {
-		staying = min(staying, len(g.goal.writers))
-	}
 	if pool.capacity > 0 {
-		o.short = pool.shortage(p.full, staying, pool.from.capacity)
+		o.short = pool.shortage(p.full, pool.from.capacity)
 	}
 	// Full writers take what they can and not what is offered, so nothing is to be learned about balance.
-	if 2*pool.countFull(p.full) >= staying {
+	if 2*pool.countFull(p.full) >= len(pool.writers) {
 		g.crowded = now
 		g.goal = nil
 	}
-	// The first seconds of traffic are those of clients that connect, and say little of any lane.
-	// Where all write, balance is the only relief, and cannot wait.
-	starting := pool.capacity > 0 && g.used && now.Sub(g.idle) <= restTime
-	if !g.used {
-		g.idle = now
+	o.rested = o.rested && now.Sub(g.crowded) > restTime
+	if o.rested && len(p.full) == 0 {
+		g.proven = max(g.proven, (o.demand+len(pool.writers)-1)/len(pool.writers))
 	}
-	o.rested = o.rested && now.Sub(g.crowded) > restTime && !starting
+	o.proven = g.proven
 	return o
 }
 
 // move returns where one pool's lanes go now, or its own spread if they stay.
 func (p *planner) move(g *gauge, pool *Table, o outlook, now time.Time) *spread {
-	g.goal = g.goal.within(pool)
-	marked := p.weak.mark(pool.spread)
-	if relieved := marked.without(o.weak, o); relieved != marked {
-		if g.goal != nil {
-			g.goal = &goal{spread: p.weak.mark(g.goal.spread).without(o.weak, o), traffic: g.goal.traffic}
-		}
-		return relieved
-	}
-	better, urgent := marked.replan(o)
+	better, urgent := pool.replan(o)
 	switch {
 	case urgent:
 		g.goal = nil
 		p.recruited = now
 		return better
-	case better != marked:
-		g.goal = &goal{spread: better, traffic: o.traffic}
-	case g.goal == nil || slices.Equal(g.goal.owners, pool.owners):
+	case better != pool.spread:
+		g.goal = &goal{spread: better, traffic: o.traffic, members: pool.from.since}
+	case !g.goal.holdsFor(pool) || slices.Equal(g.goal.owners, pool.owners):
 		g.goal = nil
 		return pool.spread
-	case now.Sub(p.moved) < stepTime || now.Sub(pool.from.since) < stepTime:
+	case now.Sub(p.moved) < stepTime:
 		return pool.spread
 	}
-	return pool.stepTowards(g.goal, p.full)
+	return pool.stepTowards(g.goal)
 }
 
 // divisible returns the load that more writers could share. A lane needs one at most, however hot it is.

@@ -1,8 +1,8 @@
 package route
 
 import (
+	"math"
 	"slices"
-	"time"
 )
 
 const (
@@ -18,6 +18,12 @@ const (
 	// idleShare is how much of the writers' capacity all the idle lanes weigh together.
 	idleShare = 0.1
 
+	// A release gives a writer no more than trialGrowth times what one is known to carry, so
+	// a capacity that is set too high is found by a small overload. Any writer is taken to
+	// carry safeShare of its capacity.
+	trialGrowth = 4.0 / 3
+	safeShare   = 1.0 / 16
+
 	// Topics are packed anew when they, or the bands, lie on this many times the writers that they need,
 	repackAbove = 1.4
 	// and there are at least this many events a second to gain by it.
@@ -27,17 +33,16 @@ const (
 // An outlook is what the planner knows about one pool, beside the routing.
 type outlook struct {
 	traffic []int32 // each lane's events a second, at their highest of late
-	usual   []int32 // and on average
 	// demand is the load that has lasted, and peak the highest of late. See gauge.
 	demand, peak int
+	// proven is the highest mean load that the writers have carried without being full.
+	proven int
 	// short is what full writers call for.
 	short shortage
-	// weak is the writers that have just been found so.
-	weak []int32
 	// anyFull says that some writer of the cluster is. A move costs every client a refresh of its metadata.
 	anyFull bool
-	// watched is the time that peak covers.
-	watched time.Duration
+	// watched says that peak covers long enough for writers to be released.
+	watched bool
 	// settled says that the brokers have stayed the same for settleTime.
 	settled bool
 	// rested says that no lane has moved for restTime.
@@ -46,24 +51,16 @@ type outlook struct {
 
 // replan returns where lanes should go next, or s if they should stay. It is a pure function.
 // Only a lack of writers is urgent. All else waits for calm, so that lanes move seldom.
-// The writers that a release leaves get their load in steps, so a capacity that is set too high is found by a small overload.
 func (s *spread) replan(o outlook) (_ *spread, urgent bool) {
 	if len(s.lanes) == 0 {
 		return s, false
 	}
 	next := s.clone()
-	needed, enough := s.writersNeeded(o), s.writersFor(o.peak)
+	needed, enough := s.writersNeeded(o), s.writersToKeep(o)
 	urgent = needed > len(s.writers) && len(s.candidates)-len(s.writers) >= len(s.writers)/writersPerUsefulSpare
 	switch {
 	case urgent:
 		next.enlist(needed)
-	case s.farTooWide(o):
-		// Among so many brokers one is always coming or going, and no other move is worth making first.
-		if !o.rested || o.watched < wideReleaseTime {
-			return s, false
-		}
-		next.weigh(o.traffic, s.idleWeight(enough))
-		next.release(enough)
 	case !o.settled || !o.rested:
 		return s, false
 	case needed > len(s.writers):
@@ -71,7 +68,7 @@ func (s *spread) replan(o outlook) (_ *spread, urgent bool) {
 	case s.capacity == 0:
 	case len(s.writers) < s.writersFor(min(o.demand, busyEvents, s.capacity)):
 		next.enlist(s.writersFor(o.demand))
-	case o.watched >= releaseTime && float64(enough) <= releaseBelow*float64(len(s.writers)):
+	case float64(enough) <= releaseBelow*float64(len(s.writers)):
 		next.weigh(o.traffic, s.idleWeight(enough))
 		next.release(enough)
 	default:
@@ -80,7 +77,7 @@ func (s *spread) replan(o outlook) (_ *spread, urgent bool) {
 
 	next.weigh(o.traffic, s.idleWeight(len(next.writers)))
 	resized := len(next.writers) != len(s.writers)
-	if resized || s.needsBalance(o.usual) {
+	if resized || float64(slices.Max(next.loads)) > balanceAbove*float64(s.capacity) {
 		next.balance()
 	}
 	// Lanes that lie still are not moved only to keep a band whole.
@@ -99,19 +96,6 @@ func (s *spread) replan(o outlook) (_ *spread, urgent bool) {
 	return next, urgent
 }
 
-// needsBalance reports whether the writers are uneven on average. By its highest traffic,
-// each writer that has stalled for a second would seem to have too much.
-func (s *spread) needsBalance(usual []int32) bool {
-	weighed := s.clone()
-	weighed.weigh(usual, s.idleWeight(len(s.writers)))
-	if float64(slices.Max(weighed.loads)) <= balanceAbove*float64(s.capacity) {
-		return false
-	}
-	weighed.addBallast()
-	mean := weighed.meanLoad()
-	return float64(slices.Max(weighed.loads)) > (1+startSkew)*mean || float64(weighed.loads[weighed.lightest()]) < (1-startSkew)*mean
-}
-
 // writersNeeded returns how many writers an overload calls for, or zero if there is none.
 func (s *spread) writersNeeded(o outlook) int {
 	switch {
@@ -124,9 +108,14 @@ func (s *spread) writersNeeded(o outlook) int {
 	return 0
 }
 
-// farTooWide reports whether a pool that has had traffic has wideSurplus writers more than that needs.
-func (s *spread) farTooWide(o outlook) bool {
-	return o.watched > 0 && len(s.writers)-s.writersFor(o.peak) >= wideSurplus
+// writersToKeep returns how few writers the next release may leave.
+func (s *spread) writersToKeep(o outlook) int {
+	// Writers that have never had traffic cost nothing, and nothing says how many it will need.
+	if !o.watched || o.proven == 0 || s.capacity == 0 {
+		return len(s.writers)
+	}
+	trusted := max(trialGrowth*float64(o.proven), safeShare*float64(s.capacity))
+	return max(s.writersFor(o.peak), int(math.Ceil(float64(o.peak)/trusted)))
 }
 
 // writersFor returns how many writers a load needs, in events a second.

@@ -90,11 +90,11 @@ func TestABrokerWithAHotLaneShedsItsOthers(t *testing.T) {
 		for _, self := range brokers(n) {
 			var r *Router
 			since := time.Now()
-			cfg.Self, cfg.Traffic = self, func() map[lane.ID]slotWork {
-				events := map[lane.ID]slotWork{}
+			cfg.Self, cfg.Traffic = self, func() map[lane.ID]int {
+				events := map[lane.ID]int{}
 				for id := range lane.ID(1000) {
 					if r.Current().Lane(id) == self {
-						events[id] = slotWork{int(time.Since(since).Seconds() * map[bool]float64{true: 20_000, false: 1500}[id == hot])}
+						events[id] = int(time.Since(since).Seconds() * map[bool]float64{true: 20_000, false: 1500}[id == hot])
 					}
 				}
 				since = time.Now()

@@ -63,9 +63,9 @@ type Config struct {
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
 	Self    Broker
-	// Traffic returns the work that each slot has caused since the last call,
+	// Traffic returns the work that each lane has caused since the last call,
 	// in events. Without it, this broker takes no part in planning.
-	Traffic func() map[lane.ID][lane.Slots]int
+	Traffic func() map[lane.ID]int
 	// WriterEvents is the events a second that a writer should take. Only as many brokers
 	// as that calls for are given lanes. Zero gives lanes to all.
 	WriterEvents int
@@ -124,7 +124,6 @@ type view struct {
 	planned      time.Time // when the plan last changed
 	// lastMember says until when each broker was a member of an earlier view, if that was lately.
 	lastMember map[int32]time.Time
-	lastLoss   time.Time // when a view last lacked a member of the one before it
 	// drained says since when each broker that runs, and is not slow, has been left out by an operator.
 	drained map[Broker]time.Time
 }

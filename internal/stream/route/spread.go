@@ -37,7 +37,7 @@ type pool struct {
 type spread struct {
 	pool
 	topics  *topic.Set
-	lanes   []lane.ID // those in use, in order, with repeats (split.go). Elsewhere in this type a lane is an index into them.
+	lanes   []lane.ID // those in use, in order. Elsewhere in this type a lane is an index into them.
 	writers []int     // those of candidates that may be given lanes, in order
 	owners  []int     // for each lane, into candidates; nobody only while the spread is made
 	weights []int     // for each lane
@@ -116,10 +116,6 @@ func (s *spread) weigh(traffic []int32, idle int) {
 func (s *spread) place(first, n int) {
 	removeBallast := s.addBallast()
 	defer removeBallast()
-	if s.hasBandsForAll(first) {
-		s.placeWholeBands(stretch{first, first + n})
-		return
-	}
 	runs := s.runs(stretch{first, first + n})
 	for i, run := range runs {
 		to := s.lightest()

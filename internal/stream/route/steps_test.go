@@ -24,7 +24,7 @@ func TestStepsKeepTheWritersEven(t *testing.T) {
 				g.traffic = append(g.traffic, events)
 			}
 			for step := 1; !slices.Equal(s.owners, g.owners); step++ {
-				s = s.stepTowards(g, nil)
+				s = s.stepTowards(g)
 				if slices.Min(s.loads) < (lanesEach-1)*events || slices.Max(s.loads) > (lanesEach+1)*events || step > 20 {
 					t.Fatalf("after step %d the writers have %v", step, s.loads)
 				}

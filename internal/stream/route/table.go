@@ -2,7 +2,6 @@ package route
 
 import (
 	"hash/fnv"
-	"iter"
 	"slices"
 	"sync"
 
@@ -31,7 +30,7 @@ func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
 	whole := &Table{Brokers: brokers, from: from, zones: map[string]func() *Table{}}
 	whole.writing = sync.OnceValue(whole.findWriting)
 	whole.sequencers = sync.OnceValue(whole.findSequencers)
-	lanes := withSlots(topics.LanesInUse(), func(id lane.ID) bool { return isSplit(from.plan.Lanes, id) })
+	lanes := topics.LanesInUse()
 	complete := func(t *Table, zone string) *Table {
 		t.spread = from.plan.spread(from.pool(zone, brokers), topics, lanes)
 		t.spares = sync.OnceValue(func() []Broker {
@@ -111,63 +110,26 @@ func (t *Table) InZone(zone string) *Table {
 	return t
 }
 
-// Slot returns the broker for the partition in one slot of a lane.
-func (t *Table) Slot(id lane.ID, slot lane.Slot) Broker {
-	at, inUse, split := placesOf(t.lanes, id)
+// Lane returns the broker for all of a lane's partitions.
+func (t *Table) Lane(id lane.ID) Broker {
+	at, inUse := slices.BinarySearch(t.lanes, id)
 	if !inUse {
 		return highest(t.candidates, uint64(id))
-	}
-	if split {
-		at += int(slot)
 	}
 	return t.candidates[t.owners[at]]
 }
 
-// Lane returns the broker for all of a lane's partitions, or for the first if it is split.
-func (t *Table) Lane(id lane.ID) Broker { return t.Slot(id, 0) }
+// Lanes returns the lanes in use, in order. The caller must not change the slice.
+func (t *Table) Lanes() []lane.ID { return t.lanes }
 
-// BrokersOf yields a lane's broker, or that of each slot if it is split.
-func (t *Table) BrokersOf(id lane.ID) iter.Seq[Broker] {
-	return func(yield func(Broker) bool) {
-		slots := lane.Slot(1)
-		if isSplit(t.lanes, id) {
-			slots = lane.Slots
-		}
-		for slot := range slots {
-			if !yield(t.Slot(id, slot)) {
-				return
-			}
-		}
-	}
-}
-
-// slotsAt returns the slots of a lane that are routed to a broker.
-func (t *Table) slotsAt(id lane.ID, broker int32) (slots lane.SlotSet) {
-	if !isSplit(t.lanes, id) {
-		if t.Lane(id).ID == broker {
-			return allSlots
-		}
-		return 0
-	}
-	for slot := range lane.Slot(lane.Slots) {
-		if t.Slot(id, slot).ID == broker {
-			slots |= 1 << slot
-		}
-	}
-	return slots
-}
-
-// Lanes returns the lanes in use, in order.
-func (t *Table) Lanes() []lane.ID { return slices.Compact(slices.Clone(t.lanes)) }
-
-// LanesOf returns the lanes of which any slot is routed to a broker.
+// LanesOf returns the lanes that are routed to a broker.
 func (t *Table) LanesOf(broker int32) (lanes []lane.ID) {
 	for at, owner := range t.owners {
 		if t.candidates[owner].ID == broker {
 			lanes = append(lanes, t.lanes[at])
 		}
 	}
-	return slices.Compact(lanes)
+	return lanes
 }
 
 // Coordinator returns the broker for a consumer group.

@@ -33,20 +33,11 @@ var trafficFormat = envelope.Format{Tag: "RT", Version: 2, Oldest: 1}
 // traffic is one broker's events a second, by lane.
 type traffic map[lane.ID]int32
 
-func (t traffic) sum() (events int) {
-	for _, inLane := range t {
-		events += int(inLane)
-	}
-	return events
-}
-
 // A report is what a broker tells the planner. Version 1 was the traffic alone. It reads as
 // an empty report, which is right, since its broker has stopped.
 type report struct {
 	Traffic traffic `json:"Traffic"`
 	Full    bool    `json:"Full,omitempty"` // see Config.Full
-	// Slots says how the traffic of hot lanes was divided in the last sample.
-	Slots map[lane.ID]slotWork `json:"Slots,omitempty"`
 }
 
 func trafficKey(id int32) string { return fmt.Sprintf("%s%010d", trafficPrefix, id) }
@@ -58,18 +49,6 @@ type meter struct {
 	rate     float64 // the sum of reported
 	events   map[lane.ID]int
 	span     time.Duration // that events cover
-}
-
-func byLane(work map[lane.ID]slotWork) map[lane.ID]int {
-	events := make(map[lane.ID]int, len(work))
-	for id, slots := range work {
-		sum := 0
-		for _, inSlot := range slots {
-			sum += inSlot
-		}
-		events[id] = sum
-	}
-	return events
 }
 
 func rateOf(events map[lane.ID]int, span time.Duration) (perSecond float64) {
@@ -119,8 +98,7 @@ func (r *Router) report(ctx context.Context) {
 			continue // too short to tell a rate from
 		}
 		since = now
-		work := r.cfg.Traffic()
-		events, capacity := byLane(work), r.view.Load().writerCapacity()
+		events, capacity := r.cfg.Traffic(), r.view.Load().writerCapacity()
 		if r.cfg.Busy != nil {
 			s.weigh(events, rateOf(events, span), r.cfg.Busy(), capacity)
 		}
@@ -130,7 +108,6 @@ func (r *Router) report(ctx context.Context) {
 		if !due {
 			continue
 		}
-		report.Slots = worthReporting(work, report, r.Current())
 		writing, cancel := context.WithTimeout(ctx, reportPeriod)
 		err := r.commit(writing, nil, catalog.Put(trafficKey(r.cfg.Self.ID), trafficFormat.Marshal(report)))
 		cancel()

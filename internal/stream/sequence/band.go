@@ -49,11 +49,7 @@ func (b *band) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		b.readMail()
 		b.seekTenure(ctx)
-		b.reportStalledJoins()
 		period := idleTick
-		if len(b.joins) > 0 {
-			period = busyTick
-		}
 		if t := b.tenure; t != nil {
 			t.advance()
 			if t.isBusy() {

@@ -4,19 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/wake"
 )
 
-// A short wait lets the bands of one segment, which wake together, share a request.
-// It is a gathersPerUpload-th of an upload's time, within these bounds.
-const (
-	minGatherTime    = 100 * time.Microsecond
-	maxGatherTime    = time.Millisecond
-	gathersPerUpload = 80
-)
+// gatherTime lets the bands of one segment, which wake together, share a request.
+const gatherTime = time.Millisecond
 
 // A batcher serves many bands with each request. It sends at once while few requests are
 // under way. When those are slow, the next ones grow instead of multiplying.
@@ -28,21 +22,12 @@ type batcher[T any] struct {
 	added    chan struct{}
 	inFlight chan struct{}
 
-	gatherTime atomic.Int64
-
 	mu      sync.Mutex
 	waiting []T // bounded by the bands' open entries
 }
 
 func newBatcher[T any](maxInFlight int, fit func([]T) int, send func(context.Context, []T)) *batcher[T] {
-	b := &batcher[T]{fit: fit, send: send, added: make(chan struct{}, 1), inFlight: make(chan struct{}, maxInFlight)}
-	b.gatherTime.Store(int64(maxGatherTime))
-	return b
-}
-
-// uploaded takes in the time of a writer's latest upload.
-func (b *batcher[T]) uploaded(took time.Duration) {
-	b.gatherTime.Store(int64(min(max(took/gathersPerUpload, minGatherTime), maxGatherTime)))
+	return &batcher[T]{fit: fit, send: send, added: make(chan struct{}, 1), inFlight: make(chan struct{}, maxInFlight)}
 }
 
 func (b *batcher[T]) add(item T) {
@@ -61,7 +46,7 @@ func (b *batcher[T]) run(ctx context.Context) {
 			return
 		case <-b.added:
 		}
-		time.Sleep(time.Duration(b.gatherTime.Load()))
+		time.Sleep(gatherTime)
 		for {
 			b.inFlight <- struct{}{}
 			items := b.take()

@@ -31,9 +31,6 @@ const (
 	// While a table is behind each checkpoint adds a spill, so those may use only this part of MaxBacklog.
 	quietBacklogPart = 32
 
-	// spillsLookEvery is how often a quiet band looks whether its spills are folded.
-	spillsLookEvery = 5 * time.Second
-
 	checkpointTimeout = time.Minute
 	checkpointRest    = 2 * time.Second
 )
@@ -45,16 +42,13 @@ type checkpointer struct {
 	draft         *draft // set from when the band has been read until the images are committed
 	restUntil     time.Time
 	failures      catalog.Patience
-	remake        bool // a stored checkpoint is damaged or has needless spills, so one is due now
+	remake        bool // a stored checkpoint is damaged, so one is due now
 
 	checkpointed lane.Position
 	earliness    int // of the next one, in 256ths of the period
 	stateBytes   int
 	spills       int // the most that a lane has
 	entryBytes   int // a moving average
-
-	spilled      [lane.BandLanes]lane.Spill // each lane's spills, as if they were one
-	spillsLookAt time.Time
 }
 
 // A draft is a checkpoint in the making. Its images are of the tentative state, which is the only
@@ -75,51 +69,10 @@ func (t *tenure) noteCheckpoints(checkpoints *[lane.BandLanes]*lane.Checkpoint) 
 		t.checkpointed = max(t.checkpointed, c.Position)
 		t.stateBytes += int(c.Hot.Range.Length)
 		t.spills = max(t.spills, len(c.Spills))
-		t.spilled[i] = asOne(c.Spills)
 		if len(c.Spills) >= t.s.cfg.MaxBacklog {
 			t.lanes[i].reviewDue = true
 		}
 	}
-}
-
-func asOne(spills []lane.Spill) (all lane.Spill) {
-	for _, spill := range spills {
-		for slot, newest := range spill.Newest {
-			all.Newest[slot] = max(all.Newest[slot], newest)
-		}
-	}
-	return all
-}
-
-// shedFoldedSpills has a quiet band checkpointed again once the tables have its spills.
-// They share an object with its producers, and would stay for a day with those.
-func (t *tenure) shedFoldedSpills() {
-	if t.spills == 0 || t.checkpointing || time.Since(t.lastOffer) < quietAfter || time.Now().Before(t.spillsLookAt) {
-		return
-	}
-	t.spillsLookAt = time.Now().Add(spillsLookEvery)
-	t.spawn(func(ctx context.Context) func() {
-		ctx, cancel := context.WithTimeout(ctx, spillsLookEvery)
-		defer cancel()
-		folded, err := index.ReadBandFolded(ctx, t.s.cfg.Catalog, t.s.cfg.Topics.Current(), t.b.id)
-		return func() {
-			if err == nil && !t.checkpointing && t.hasOnlyFoldedSpills(folded) {
-				t.remake = true
-			}
-		}
-	})
-}
-
-// hasOnlyFoldedSpills passes over dead lanes, which get no new checkpoint.
-func (t *tenure) hasOnlyFoldedSpills(folded *[lane.BandLanes]lane.Folded) bool {
-	topics, hasAny := t.s.cfg.Topics.Current(), false
-	for i, id := range t.b.id.Lanes() {
-		if folded[i].LacksSpill(t.spilled[i]) {
-			return false
-		}
-		hasAny = hasAny || !topics.Dead(id) && t.spilled[i] != (lane.Spill{})
-	}
-	return hasAny
 }
 
 // adopt lets go of the producers that a checkpoint holds as idle, and takes over its hold.
@@ -163,7 +116,6 @@ func (t *tenure) wantsImage() bool { return t.checkpointing && !t.staging }
 
 // maintain takes the next step of a checkpoint, if there is one.
 func (t *tenure) maintain() {
-	t.shedFoldedSpills()
 	if !t.checkpointing && t.resigning.IsZero() && time.Now().After(t.restUntil) && t.checkpointDue() {
 		t.beginCheckpoint()
 	}

@@ -88,32 +88,3 @@ func TestQuietLanesCheckpointsTakeLittleOfTheBacklog(t *testing.T) {
 		}
 	})
 }
-
-func TestAQuietBandShedsItsSpillsOnceNoTableLacksThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		a := r.start(1, sequence.Config{CheckpointEntries: 4})
-		kept, doomed := a.create("kept", 1), a.create("doomed", 1)
-		for sequence := range int32(30) {
-			must(0, a.produce(event(doomed, 0, 7, sequence)).Err)
-			time.Sleep(time.Second)
-		}
-		must(0, a.produce(event(kept, 0, 7, 0)).Err)
-		later := func() *lane.Checkpoint {
-			time.Sleep(30 * time.Second)
-			id, _ := kept.Place(0)
-			return must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id))
-		}
-		if first, second := later(), len(later().Spills); len(first.Spills) == 0 || len(first.Spills) != second {
-			t.Fatalf("%d spills that a table lacks became %d", len(first.Spills), second)
-		}
-		must(0, a.topics.Delete(t.Context(), doomed.ID))
-		must(0, a.topics.Purge(t.Context(), doomed.ID))
-		if shed := later(); len(shed.Spills) > 0 || shed.Hot != later().Hot {
-			t.Errorf("%d spills are left, or checkpoints go on", len(shed.Spills))
-		}
-		if retry := r.start(2, defaults).produce(event(kept, 0, 7, 0)); retry.Err != nil || retry.Offset != 0 {
-			t.Errorf("a retry got offset %d, and %v", retry.Offset, retry.Err)
-		}
-	})
-}

@@ -72,9 +72,7 @@ func (t *tenure) tryClaim(o *offer) bool {
 		}
 	}
 	onProbation, unapproving := o.member.record.standing()
-	// An offer that outlasts its sequencer may have held that one up, and needs a late claim anyway.
-	mayBeSlow := onProbation || o.Resent
-	if o.doubtful || !t.mayClaim() || mayBeSlow && !o.report.Stored {
+	if o.doubtful || !t.mayClaim() || onProbation && !o.report.Stored {
 		return false
 	}
 	if _, open := t.s.cfg.Cluster.CurrentEra(); !open {

@@ -28,7 +28,6 @@ type committer struct {
 
 	mu   sync.Mutex
 	took usualTime
-	last time.Duration // of a transaction that was answered
 }
 
 // A step is one band's append.
@@ -77,11 +76,11 @@ func stepsThatFit(waiting []step) int {
 	return len(waiting)
 }
 
-// patience returns how long a transaction may take before the load no longer explains it.
-func (c *committer) patience() time.Duration {
+// usual returns how long transactions have lately taken.
+func (c *committer) usual() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return minPatience + patientUploads*max(time.Duration(c.took), c.last)
+	return time.Duration(c.took)
 }
 
 // commitOne sends a step, and waits for its result.
@@ -124,7 +123,7 @@ func (c *committer) commit(ctx context.Context, steps []step) {
 	began := time.Now()
 	result, err := c.s.cfg.Cluster.CommitIn(ctx, steps[0].era, oldest, txn)
 	took := time.Since(began)
-	c.noteTransaction(took, err)
+	c.noteTransaction(took)
 
 	if errors.Is(err, catalog.ErrConflict) {
 		c.learnWhy(ctx)
@@ -141,14 +140,11 @@ func (c *committer) commit(ctx context.Context, steps []step) {
 	}
 }
 
-func (c *committer) noteTransaction(took time.Duration, err error) {
+func (c *committer) noteTransaction(took time.Duration) {
 	c.s.metrics.commitSeconds.Observe(took.Seconds())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.took.add(took)
-	if err == nil {
-		c.last = took
-	}
 }
 
 // learnWhy is for a transaction that conflicted: a topic was deleted, or the horizon rose. If these reads fail,

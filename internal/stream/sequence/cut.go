@@ -39,8 +39,6 @@ func (t *tenure) cutIfHeldUp() {
 			t.cut(i, reasonAbandoned)
 		case e.isOutdated():
 			t.cut(i, reasonWithdrawn)
-		case e.testsStore():
-			// A cut would need the store too.
 		case t.holdsUpOthers(i):
 			e.offer.member.record.causedCut(e.offer.report.Stored && e.storedFirst())
 			t.slowCuts = append(t.slowCuts, time.Now())
@@ -135,34 +133,26 @@ func (t *tenure) putBack(o *offer) {
 
 // reportStalls tells the writers who have done their part, and see nothing come of it.
 func (t *tenure) reportStalls() {
-	if !t.isBusy() || min(time.Since(t.lastProgress), time.Since(t.gapUntil)) < minPatience {
+	if !t.isBusy() || time.Since(t.lastProgress) < 2*minPatience {
 		return
 	}
+	// Another sequencer would have to wait for a slow writer, or to load, just as well.
+	hindered := len(t.open) == 0 || t.open[0].needsWriter()
 	for _, o := range t.offers {
 		if o.member == nil || o.stored.IsZero() {
 			continue
 		}
-		waited, patience := t.waitOf(o)
-		if min(waited, time.Since(t.lastProgress), time.Since(o.member.lastStalled)) >= patience {
+		patience := 2*o.member.record.patience() + patientUploads*t.s.committer.usual()
+		waited := min(time.Since(o.stored), time.Since(t.lastProgress), time.Since(o.member.lastStalled))
+		if hindered {
+			patience += maxPatience
+		} else {
+			waited = min(waited, time.Since(t.open[0].made))
+		}
+		if waited >= patience {
 			o.member.lastStalled = time.Now()
-			t.b.reportStall(o.member.session)
+			o.member.session.reply(&Stalled{Band: t.b.id})
+			t.s.metrics.stalls.Inc()
 		}
 	}
-}
-
-// waitOf returns how long a stored offer has waited for this broker, and after how long another might do better.
-func (t *tenure) waitOf(o *offer) (waited, patience time.Duration) {
-	withCatalog, withStore := t.s.committer.patience(), max(o.member.record.patience(), 2*o.stored.Sub(o.arrived))
-	if len(t.open) > 0 && t.open[0].testsStore() {
-		return time.Since(t.open[0].late.began), withStore / 2 // it is the second slow PUT in a row
-	}
-	if len(t.open) == 0 || t.open[0].needsWriter() {
-		// Another sequencer would have to wait for a slow writer, or to load, just as well.
-		return time.Since(o.stored), withCatalog + withStore + maxPatience
-	}
-	waited = min(time.Since(o.stored), time.Since(t.open[0].made))
-	if t.open[0].encoded == nil {
-		return waited, withStore
-	}
-	return waited, withCatalog
 }

@@ -39,7 +39,6 @@ type laneState struct {
 	recorded        lane.SlotSet // the transcript has their topics
 	unrecordedSince time.Time    // zero unless an offer has waited for that
 	awaitingTopics  bool
-	guardSeen       catalog.Revision // see forgetUndeleted
 
 	behind lane.SlotSet // refused until their tables catch up
 	writes [lane.Slots]slotWrites

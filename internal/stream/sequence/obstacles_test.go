@@ -122,24 +122,6 @@ func TestASlotGetsNoEventsUntilTheTranscriptHasItsTopic(t *testing.T) {
 	})
 }
 
-func TestAnUndeletedTopicGetsNoEventsUntilTheTranscriptKnowsThatItIsBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, tr := newRig(t), new(transcript)
-		b := r.start(1, sequence.Config{Transcript: tr})
-		old, back := b.create("old", 1), b.create("back", 1)
-		tr.catchUp(r)
-		must(0, b.produce(event(back, 0, 8, 0)).Err)
-
-		must(0, b.topics.Delete(t.Context(), back.ID))
-		must(0, b.topics.Undelete(t.Context(), back.ID, false))
-		wantOnlyTheFirstRefused(t, b, event(back, 0, 8, 1), func(i int32) ingest.Batch { return event(old, 0, 7, i) })
-		tr.catchUp(r)
-		if got := b.produce(event(back, 0, 8, 1)); got.Err != nil || got.Offset != 1 {
-			t.Errorf("got offset %d, and %v", got.Offset, got.Err)
-		}
-	})
-}
-
 func TestNoClaimFollowsAHoleUntilTheTranscriptHasIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, tr := newRig(t), new(transcript)

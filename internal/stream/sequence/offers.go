@@ -32,7 +32,6 @@ type member struct {
 type offer struct {
 	*Offer
 	member     *member // nil if its writer has left, or has given it up
-	own        bool    // its writer is this broker's
 	generation cluster.Generation
 	blocks     []offeredBlock // parallel to Blocks
 	batches    int
@@ -126,7 +125,6 @@ func (t *tenure) takeOffer(m *member, sent *Offer) {
 		return
 	}
 	o.member = m
-	o.own = t.s.cfg.Cluster.HasNamed(sent.Segment)
 	o.doubtful = sent.Resent && sent.After < t.history.floor
 	m.waiting = append(m.waiting, o)
 	t.offers[o.Segment] = o
@@ -181,9 +179,6 @@ func newOffer(sent *Offer) (_ *offer, wellFormed bool) {
 
 // checkedSlots returns the slots that a block has batches for, or none if it is malformed.
 func checkedSlots(block *lane.Offer) (slots lane.SlotSet) {
-	if !block.HasSoundTickets() {
-		return 0
-	}
 	var previous lane.Slot
 	var records int64
 	for i := range block.Batches {
@@ -219,7 +214,6 @@ func (t *tenure) takeReport(m *member, report *Report) {
 		o.stored = time.Now()
 		if !o.Resent {
 			took := o.stored.Sub(o.arrived)
-			t.s.committer.queue.uploaded(took)
 			m.record.uploaded(took, t.wouldHoldUpOthers(m, took))
 		}
 	}

@@ -34,7 +34,6 @@ package sequence
 //   - If the Link of its last Join closes, or either is Silent or brings Stalled, it
 //     sends Join to its OWN sequencer, with that broker in Replace. That is only a request: a Link
 //     that is still open stays in use until a Welcome with a higher Term comes.
-//   - If a commit follows Stalled, it takes that request back, with a Join that replaces Nobody.
 //   - A Join may get no answer. It is sent again, about every 100 ms, while its reason holds.
 //     The sequencer does the backing off.
 //   - At every Welcome that it takes, it sends all unsettled offers again, in order, each followed by its Report.
@@ -117,8 +116,6 @@ type Join struct {
 	Writer string
 	// Replace is a broker that has failed this writer or has resigned, or Nobody.
 	Replace int32
-	// Stalled says that this is all that is wrong with that broker. It stays if the band has got going again.
-	Stalled bool
 }
 
 // Welcome says that the broker sequences the band, in a term whose opener is committed.
@@ -136,7 +133,7 @@ type Redirect struct {
 	Replace int32 // for the next Join
 }
 
-// Stalled says that a sequencer, or a broker that was asked to be one, gets nothing through to the catalog or the store. It goes on trying,
+// Stalled says that the sequencer gets nothing through to the catalog or the store. It goes on trying,
 // and says so again every so often. Another broker may fare better: each Stalled is the reason for one Join.
 type Stalled struct{ Band lane.Band }
 

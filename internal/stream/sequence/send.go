@@ -50,12 +50,11 @@ func (e *openEntry) seal() bool {
 	}
 	e.entry = e.entry.WithCopy(e.offer.report.Copy)
 	e.encoded = e.entry.Encode()
-	e.sealed.Store(true)
 	return true
 }
 
 func (t *tenure) sendReady() {
-	if t.sending || len(t.open) == 0 || time.Now().Before(t.retryAt) || t.leavesGap() {
+	if t.sending || len(t.open) == 0 || time.Now().Before(t.retryAt) {
 		return
 	}
 	next := step{band: t.b.id, era: t.era, head: t.committed.Position, oldest: cluster.NoObjects}

@@ -55,8 +55,6 @@ type Config struct {
 	PutClaims func(ctx context.Context, claims [][]byte) (segment string, _ error)
 	// Hint, if set, says which broker should sequence a band.
 	Hint func(lane.Band) int32
-	// IsSilent, if set, reports whether a broker is known not to answer this one. It must not wait.
-	IsSilent func(broker int32) bool
 	// Committed, if set, is told of each entry that this sequencer commits. It must not wait.
 	Committed func(*lane.BandEntry)
 	// Damaged, if set, is told of a lane whose stored producers are missing or wrong. It must not wait.
@@ -66,8 +64,6 @@ type Config struct {
 	CheckpointEntries int
 	// MaxBacklog is how many checkpoints a table may be behind before its topic's producers are refused.
 	MaxBacklog int
-	// IsTransactional, if set, names the topics that get MostBacklog in its place.
-	IsTransactional func(context.Context, topic.ID) bool
 	// ProducerBytes is the memory for the lanes' producers, beyond which new ones are slowed.
 	ProducerBytes int
 }
@@ -96,7 +92,6 @@ type Sequencer struct {
 	horizon  atomic.Uint32 // as of the last commit that conflicted
 	tenures  atomic.Int32
 	draining atomic.Bool
-	knocked  atomic.Pointer[time.Time] // at any band, last
 
 	mu        sync.Mutex
 	bands     map[lane.Band]*band
@@ -140,7 +135,6 @@ func (s *Sequencer) Run(ctx context.Context) {
 	s.tasks.Go(func() { s.committer.queue.run(ctx) })
 	s.tasks.Go(func() { s.lateClaims.queue.run(ctx) })
 	s.tasks.Go(func() { s.followRemakes(ctx) })
-	s.tasks.Go(func() { s.followKnocks(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -3,7 +3,6 @@ package sequence
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -52,15 +51,12 @@ type tenure struct {
 
 	loader
 	sender
-	gap
 	handover
 	checkpointer
 }
 
 // An openEntry is a claim or an opener that is not known to be committed.
 type openEntry struct {
-	sealed atomic.Bool // encoded is set; this alone may be read outside the band's goroutine
-
 	entry     *lane.BandEntry
 	tentative *lane.Tentative
 	made      time.Time
@@ -83,7 +79,6 @@ func newTenure(running context.Context, b *band, era cluster.Era, stored *lane.B
 		firstTerm: opener.Position, opener: opener, committed: opener, revision: opener.Revision,
 		history: newHistory(stored), offers: map[string]*offer{},
 		began: time.Now(), lastOffer: time.Now(), lastProgress: time.Now(),
-		gap: gap{knock: opener.Revision}, // earlier ones were for another sequencer
 	}
 	t.spawn = func(task func(context.Context) func()) {
 		b.s.tasks.Go(func() { t.post(task(ctx)) })

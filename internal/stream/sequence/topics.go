@@ -13,11 +13,10 @@ import (
 
 // prepareTopics reports whether each of some slots is recorded or vacated, and otherwise sees to it that it will be.
 func (t *tenure) prepareTopics(l *laneState, slots lane.SlotSet) bool {
-	topics, transcript := t.s.cfg.Topics.Current(), t.s.cfg.Transcript
-	l.forgetUndeleted(topics)
 	if slots&^l.recorded == 0 {
 		return true
 	}
+	topics, transcript := t.s.cfg.Topics.Current(), t.s.cfg.Transcript
 	for _, tenant := range topics.Tenants(l.id) {
 		if transcript == nil || transcript.HasTopic(lastChange(topics, tenant)) {
 			l.recorded |= tenant.Slots()
@@ -51,20 +50,6 @@ func (t *tenure) prepareTopics(l *laneState, slots lane.SlotSet) bool {
 		}
 	})
 	return false
-}
-
-// forgetUndeleted makes a topic that was brought back wait like a new one. A restore
-// that took it for deleted would otherwise let acknowledged events be purged with it.
-func (l *laneState) forgetUndeleted(topics *topic.Set) {
-	if l.guardSeen == topics.GuardRevision() {
-		return
-	}
-	l.guardSeen = topics.GuardRevision()
-	for _, tenant := range topics.Tenants(l.id) {
-		if tenant.Topic.Undeleted {
-			l.recorded &^= tenant.Slots()
-		}
-	}
 }
 
 // awaitTopics returns the slots of a lane whose topics the transcript has.

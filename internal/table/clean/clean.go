@@ -1,4 +1,4 @@
-// Package clean decides which rows leave a compacted topic, and finds those to erase. Package merge rewrites the files.
+// Package clean decides which rows leave a compacted topic. Package merge rewrites the files.
 //
 // Goal: each key keeps its last event, at a cost in memory that does not grow with the keys.
 //
@@ -64,8 +64,6 @@ type Policy struct {
 	// Now only affects when a pass begins. Past decides what is old enough to go, so it must
 	// not be ahead of the true time. It is the zero Time if it is not known.
 	Now, Past time.Time
-	// KeepTombstones lets none go, however old.
-	KeepTombstones bool
 }
 
 // A Pass is one compaction of a chain's first files.
@@ -104,9 +102,6 @@ func (p Policy) Plan(c Chain) (_ *Pass, pending bool) {
 	return pass, true
 }
 
-// DropsTombstones reports whether some of a chain's are old enough to go.
-func (p Policy) DropsTombstones(c Chain) bool { return leading(c.Marks, p.isRipe) > 0 }
-
 // Audit returns a pass that marks those of a chain's clean rows that are not clean after all.
 func Audit(c Chain) *Pass { return &Pass{Files: c.Files[:c.CleanFiles()]} }
 
@@ -127,7 +122,7 @@ func (p Policy) isOldEnough(file *index.Node) bool {
 }
 
 func (p Policy) isRipe(mark index.TombstoneMark) bool {
-	return !p.KeepTombstones && !p.Past.IsZero() && p.Past.Sub(time.UnixMilli(mark.SinceMs).Add(readerSlack)) >= p.Config.TombstoneRetention()
+	return !p.Past.IsZero() && p.Past.Sub(time.UnixMilli(mark.SinceMs).Add(readerSlack)) >= p.Config.TombstoneRetention()
 }
 
 // isDue reports whether the dirty files are worth a pass, or else whether they will be in time.

@@ -17,7 +17,6 @@ type Mask struct {
 	File   *index.Node
 	Marked int64
 
-	cause hole.Cause
 	first int64    // the number of the file's first row among those of a search
 	bits  []uint64 // one for each row
 	// sum has each marked row's number with the key for which it was marked.
@@ -73,14 +72,14 @@ func (f *Filter) Drop(e *tablefile.Event) hole.Cause {
 		return hole.None
 	}
 	f.sum += hashMark(row, hashKey(e))
-	return f.mask.cause
+	return hole.Compacted
 }
 
 // Verify fails unless the rows that were dropped are the very ones that were marked, and have
 // the keys for which they were. There is nothing to rebuild a row from that goes by mistake.
 func (f *Filter) Verify() error {
 	if f.row != f.mask.File.Rows() || f.sum != f.mask.sum {
-		return fmt.Errorf("%w: the rewrite would drop other rows than were marked", tablefile.ErrMismatch)
+		return fmt.Errorf("%w: compaction would drop other rows than it found to be superseded", tablefile.ErrMismatch)
 	}
 	return nil
 }
@@ -88,10 +87,10 @@ func (f *Filter) Verify() error {
 // masks are those of consecutive files.
 type masks []*Mask
 
-func newMasks(files []*index.Node, cause hole.Cause) (all masks) {
+func newMasks(files []*index.Node) (all masks) {
 	var first int64
 	for _, f := range files {
-		all = append(all, &Mask{File: f, cause: cause, first: first, bits: make([]uint64, MaskBytes(f)/8)})
+		all = append(all, &Mask{File: f, first: first, bits: make([]uint64, MaskBytes(f)/8)})
 		first += f.Rows()
 	}
 	return all

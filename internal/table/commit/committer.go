@@ -149,7 +149,6 @@ func (c *Committer) Run(ctx context.Context) {
 
 	findings := make(chan finding)
 	wg.Go(func() { c.audit(ctx, findings) })
-	wg.Go(func() { c.followLoads(ctx) })
 
 	poll := time.NewTicker(pollEvery)
 	defer poll.Stop()
@@ -175,9 +174,9 @@ func (c *Committer) Run(ctx context.Context) {
 			}
 			c.pendingRows.Set(float64(pendingRows))
 			owned := slices.DeleteFunc(slices.Clone(set.All()), func(t *topic.Topic) bool { return !c.Owns(t) })
-			proposed := c.poll(ctx, polled(set, owned, tables))
+			proposed := c.poll(ctx, len(owned) > 0)
 			for _, t := range owned {
-				if tb := tables[t.ID]; tb == nil || tb.wantsLook(proposed[t.ID], index.FilesMayWait(set)) || tb.wantsTidying(t) && !tb.active() {
+				if tb := tables[t.ID]; tb == nil || proposed[t.ID] || tb.wantsTidying(t) && !tb.active() {
 					wake(t, nil)
 				}
 			}
@@ -185,44 +184,28 @@ func (c *Committer) Run(ctx context.Context) {
 	}
 }
 
-// polled returns the keys among which to look for proposals. A Committer with no tables
-// asks only for the revision, to be ready for a takeover.
-func polled(set *topic.Set, owned []*topic.Topic, tables map[topic.ID]*table) []catalog.Range {
-	if len(owned) > 0 && !index.FilesMayWait(set) {
-		all := catalog.Prefix(index.ProposalPrefix)
-		all.KeysOnly = true
-		return []catalog.Range{all}
-	}
-	// Tens of thousands may be waiting. A table of one band is folded here, and is nudged.
-	// Its last file from an earlier owner is missed only while nobody loads it.
-	ranges := []catalog.Range{catalog.Key(index.ProposalPrefix)}
-	for _, t := range owned {
-		first, _ := t.Place(0)
-		last, _ := t.Place(t.Partitions - 1)
-		watched := tables[t.ID] != nil && tables[t.ID].watchedSince.Load() != nil
-		if watched || index.BandOf(first) != index.BandOf(last) {
-			ranges = append(ranges, index.ProposalKeys(t.ID))
-		}
-	}
-	return ranges
-}
-
-// poll returns the revision of each table's newest proposal, as far as it can tell.
-func (c *Committer) poll(ctx context.Context, ranges []catalog.Range) map[topic.ID]catalog.Revision {
+// poll returns the tables that have proposals, as far as it can tell. A Committer
+// with no tables asks only for the revision, to be ready for a takeover.
+func (c *Committer) poll(ctx context.Context, hasTables bool) map[topic.ID]bool {
 	ctx, cancel := context.WithTimeout(ctx, Spacing)
 	defer cancel()
-	view, err := c.Catalog.Read(ctx, catalog.Latest, ranges...)
+	keys := catalog.Prefix(index.ProposalPrefix)
+	keys.KeysOnly = true
+	if !hasTables {
+		keys = catalog.Key(index.ProposalPrefix)
+	}
+	view, err := c.Catalog.Read(ctx, catalog.Latest, keys)
 	if err != nil {
 		return nil
 	}
 	c.saw(view.Revision)
-	newest := map[topic.ID]catalog.Revision{}
-	for _, item := range slices.Concat(view.Ranges...) {
+	ids := map[topic.ID]bool{}
+	for _, item := range view.Ranges[0] {
 		if id, err := index.TopicOf(item.Key); err == nil {
-			newest[id] = max(newest[id], item.Revision)
+			ids[id] = true
 		}
 	}
-	return newest
+	return ids
 }
 
 // A sighting says that a revision was in the catalog by some time.

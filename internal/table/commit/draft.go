@@ -73,7 +73,7 @@ func (d *draft) changeFor(p *index.Proposal) *snapshot.Change {
 		return &d.trimmed
 	case p.Dropped.Of(hole.LostObject) > 0:
 		return &d.salvaged
-	case p.Dropped.Of(hole.Compacted)+p.Dropped.Of(hole.Erased) > 0:
+	case p.Dropped.Of(hole.Compacted) > 0:
 		return &d.compacted
 	}
 	return &d.merged
@@ -122,7 +122,7 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 		return nil, err
 	}
 	tb.pendingRows.Store(d.backfill.Rows)
-	if d.backfill != base.Root.Iceberg.Backfill || base.Root.Iceberg.ExpireBefore != 0 {
+	if d.backfill != base.Root.Iceberg.Backfill {
 		d.refresh = true
 	}
 	return d, nil
@@ -255,7 +255,6 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 		return err
 	}
 
-	tb.awaitLatest(ctx, d.topic, d.base.Root, next)
 	// The uploads began early, by lead. The swap itself keeps to Spacing.
 	if err := backoff.Sleep(ctx, time.Until(tb.readyAt)); err != nil {
 		return err
@@ -289,9 +288,6 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 // either changes, and returns the root that names both.
 func (tb *table) upload(ctx context.Context, d *draft) (*index.Root, error) {
 	base, changes := d.base.Root, d.changes()
-	for i := range changes {
-		changes[i].DueMs = tb.dueMs(d)
-	}
 	next, state, commits := new(*base), base.Iceberg, base.Commits
 	group, ctx := errgroup.WithContext(ctx)
 	if len(changes) > 0 || d.examined || d.edit.RaisedStarts() {

@@ -13,7 +13,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 const (
@@ -37,9 +36,6 @@ type table struct {
 	pendingRows          atomic.Int64 // of its backfill, when last seen
 	tidiedAt, appendedAt atomic.Pointer[time.Time]
 	damage               atomic.Pointer[error] // in the Iceberg metadata, until a rebuild is tried
-
-	deferred     atomic.Pointer[deferral] // until the next commit
-	watchedSince atomic.Pointer[time.Time]
 
 	known   *index.Table  // only its ID and layout
 	commits uint64        // the count in the root, when last seen
@@ -123,10 +119,7 @@ func (tb *table) postpone(wait time.Duration) {
 // attempt makes one commit if there is a reason to, and reports whether there
 // is more to do at readyAt. Whatever its outcome, the next reads the table anew.
 func (tb *table) attempt(ctx context.Context) (again bool) {
-	err := objstore.Afresh(ctx, func(ctx context.Context) (err error) {
-		again, err = tb.commit(ctx)
-		return err
-	})
+	again, err := tb.commit(ctx)
 	worthReporting := tb.patience.Exhausted(err)
 	if err == nil || ctx.Err() != nil {
 		return again
@@ -173,20 +166,11 @@ func (tb *table) commit(ctx context.Context) (again bool, err error) {
 		}
 		return true, err
 	}
-	// Merges and expiry read old metadata. While some of that hangs, new events go in without them.
-	appendOnly := objstore.WasStuckReading(ctx)
-	if appendOnly {
-		state.Proposals = slices.DeleteFunc(state.Proposals, (*index.Proposal).IsMerge)
-	}
 	if tb.active() && !slices.ContainsFunc(state.Proposals, func(p *index.Proposal) bool { return !p.IsMerge() }) {
 		return false, nil
 	}
 
-	if later, err := tb.putOff(ctx, set, state); later || err != nil {
-		return false, err
-	}
-
-	tidy := tb.wantsTidying(t) && !appendOnly
+	tidy := tb.wantsTidying(t)
 	d, err := tb.draft(ctx, t, state, tidy)
 	if err == nil && !d.empty() {
 		err = tb.publish(ctx, set, d)
@@ -202,7 +186,6 @@ func (tb *table) commit(ctx context.Context) (again bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	tb.deferred.Store(nil)
 	if tidy && !d.more {
 		tb.tidiedAt.Store(&began)
 	}

@@ -125,7 +125,7 @@ func (b *band) setAside(ctx context.Context, job *Job) {
 func (b *band) tendAsides() {
 	set := b.Topics.Current()
 	maps.DeleteFunc(b.asides, func(id topic.ID, a *aside) bool {
-		if set.Lacks(id) {
+		if set.Gone(id) {
 			a.stop()
 		}
 		return a.done.Load()

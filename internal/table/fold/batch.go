@@ -24,7 +24,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/state/txn"
 )
 
 // A Job is entries to be folded for one table.
@@ -34,8 +33,6 @@ type Job struct {
 	Layout  tablefile.Layout
 
 	Sources []Source
-	// Fates has that of every span in Sources. Only committed events are folded.
-	Fates txn.Fates
 
 	// Grower, if it is not nil, replaces Layout with one that grows by the fields of the events.
 	Grower *Grower

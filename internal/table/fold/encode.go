@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -115,7 +114,7 @@ func (e *Encoder) encodeBlocks(ctx context.Context, b batch, fetched map[segment
 		lastLane[p.job] = p.share.Lane
 	}
 	for _, inLane := range b.lanes() {
-		blocks.begin(inLane)
+		blocks.begin(inLane, &e.headroom)
 		for _, pieces := range inLane.shares() {
 			job := pieces[0].job
 			if open[job] == nil {
@@ -180,13 +179,7 @@ func (e *Encoder) add(f *file, pieces batch, records []slotBatches) (err error) 
 					return err
 				}
 			}
-			omitted := omissions{spans: p.entry.SpansOf(slot), fates: f.job.Fates}
 			err := record.Scan(records[i][slot], func(n record.Offset, r *record.Record) error {
-				if len(omitted.spans) > 0 {
-					if omit, err := omitted.pass(f.writer, partition, run.First+n); omit {
-						return err
-					}
-				}
 				if r.Headers.Count > record.MaxHeaders {
 					if err := f.meter.brace(); err != nil {
 						return err
@@ -265,13 +258,13 @@ type laneBlocks struct {
 	careful bool // check each batch before it is used
 }
 
-func (l *laneBlocks) begin(inLane batch) {
+func (l *laneBlocks) begin(inLane batch, room *headroom) {
 	_, plain := inLane.sizes()
 	if int64(cap(*l.arena)) < plain {
 		l.free, l.decoded, *l.arena = nil, nil, nil // so that the old one can be collected first
-		promise := headroom.Expect(plain)
+		done := room.expect(plain)
 		*l.arena = make([]byte, plain+plain/arenaSlack)
-		promise.Done()
+		done()
 	}
 	l.free = (*l.arena)[:plain]
 	l.decoded = map[segment.Ref]*segment.Block{}
@@ -318,8 +311,8 @@ func (l *laneBlocks) block(e *lane.Entry) (*segment.Block, error) {
 		return block, nil
 	}
 	stored := l.fetched[e.Block]
-	if stored.err != nil || stored.cached != nil {
-		return stored.cached, stored.err
+	if stored.err != nil {
+		return nil, stored.err
 	}
 	n := min(e.BlockBytes, len(l.free))
 	block, err := segment.Decode(stored.data, l.free[:n:n])

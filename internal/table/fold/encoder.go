@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -30,15 +29,12 @@ type EncoderConfig struct {
 	Cores       int               // the most that it keeps busy; zero means no bound
 	Checker     *readback.Checker // is told of mismatches; may be nil
 	Registerer  prometheus.Registerer
-	// CachedBlock returns a block that need not be fetched, or nil. It may be nil itself.
-	CachedBlock func(segment.Ref) *segment.Block
 }
 
 // An Encoder reads entries' blocks and makes table files of them, within a
 // bound on memory. It writes nothing, and is safe for concurrent use.
 type Encoder struct {
 	store       objstore.Store
-	cachedBlock func(segment.Ref) *segment.Block
 	checker     *readback.Checker
 	memoryBytes int64
 	memory      *semaphore.Weighted
@@ -47,6 +43,7 @@ type Encoder struct {
 	swollen     *semaphore.Weighted
 	writers     writerPool
 	arenas      sync.Pool // of *[]byte
+	headroom    headroom
 	rows        *prometheus.CounterVec
 	extraRows   prometheus.Counter
 }
@@ -56,11 +53,8 @@ func NewEncoder(cfg EncoderConfig) *Encoder {
 	if cfg.Checker == nil {
 		cfg.Checker = readback.New("fold", cfg.Store, slog.New(slog.DiscardHandler), nil)
 	}
-	if cfg.CachedBlock == nil {
-		cfg.CachedBlock = func(segment.Ref) *segment.Block { return nil }
-	}
 	return &Encoder{
-		store: cfg.Store, cachedBlock: cfg.CachedBlock, checker: cfg.Checker, memoryBytes: cfg.MemoryBytes,
+		store: cfg.Store, checker: cfg.Checker, memoryBytes: cfg.MemoryBytes,
 		memory: semaphore.NewWeighted(cfg.MemoryBytes), gets: semaphore.NewWeighted(maxGets),
 		cores:   semaphore.NewWeighted(int64(cmp.Or(cfg.Cores, math.MaxInt32))),
 		swollen: semaphore.NewWeighted(maxSwollen),

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -22,11 +21,10 @@ const (
 	maxGets      = 768
 )
 
-// A fetched block is still compressed, unless it was cached.
+// A fetched block is still compressed.
 type fetched struct {
-	data   []byte
-	cached *segment.Block
-	err    error
+	data []byte
+	err  error
 }
 
 // A get is one request, for blocks that lie close together in a segment.
@@ -62,17 +60,8 @@ var errStoreFailed = errors.New("the store did not serve it")
 // fetch reads b's blocks. Each succeeds or fails with its own request.
 func (e *Encoder) fetch(ctx context.Context, b batch) map[segment.Ref]fetched {
 	stored, _ := b.sizes()
-	headroom.Expect(stored).Done() // each reply is announced again as it comes
-	blocks := make(map[segment.Ref]fetched, len(b))
-	var missing batch
-	for _, p := range b {
-		if cached := e.cachedBlock(p.entry.Block); cached != nil {
-			blocks[p.entry.Block] = fetched{cached: cached}
-		} else {
-			missing = append(missing, p)
-		}
-	}
-	gets := planGets(missing)
+	defer e.headroom.expect(stored)()
+	gets := planGets(b)
 	results := make([]fetched, len(gets))
 	turns := make(chan struct{}, maxBatchGets)
 	var wg sync.WaitGroup
@@ -93,6 +82,7 @@ func (e *Encoder) fetch(ctx context.Context, b batch) map[segment.Ref]fetched {
 	}
 	wg.Wait()
 
+	blocks := make(map[segment.Ref]fetched, len(b))
 	for i, g := range gets {
 		for _, ref := range g.blocks {
 			block := results[i]

@@ -40,7 +40,7 @@ func (r *LayoutRoom) admit(ctx context.Context, topics *topic.Set, t *topic.Topi
 		return err
 	}
 	var tally limit.Tally
-	for _, other := range topics.WithDeleted().All() {
+	for _, other := range topics.All() {
 		tally.Add(other.User, sizes[index.LayoutKey(other.ID)].bytes)
 	}
 	return r.Limits.Admit(tally.Request(limit.LayoutBytes, t.User, t.Name, int64(bytes)-sizes[index.LayoutKey(t.ID)].bytes))

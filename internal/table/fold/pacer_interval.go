@@ -16,7 +16,7 @@ const (
 
 	// Every table costs a file and a commit in each interval, so with this many
 	// the intervals take up more of the default lag.
-	manyTables = index.ManyTables
+	manyTables = 512
 
 	// roundEntries is how many entries of a lane one round takes, for each
 	// defaultLag of the table's lag.
@@ -66,8 +66,6 @@ func defaultInterval(t *topic.Topic, topics int) time.Duration {
 	first, _ := t.Place(0)
 	last, _ := t.Place(t.Partitions - 1)
 	switch {
-	case index.BandOf(last) == index.BandOf(first)+1 && topics > manyTables:
-		return 2 * Period // most such tables are small ones that lie across a border
 	case index.BandOf(first) != index.BandOf(last):
 		return Period // its files also wait for the commit, which cannot follow each
 	case topics > manyTables:

@@ -134,10 +134,7 @@ func (b *band) upload(ctx context.Context, batch batch, reserved *reservation) (
 			p := &index.Proposal{Band: b.id, Object: index.FileName(f.job.Topic, b.Cluster.NewName()), Info: f.info, Moves: f.moves}
 			var err error
 			if p.HasObject() {
-				err = objstore.Afresh(ctx, func(ctx context.Context) error {
-					p.Object = index.FileName(f.job.Topic, b.Cluster.NewName())
-					return b.checker.Put(ctx, p.Object, f.data, f.info)
-				})
+				err = b.checker.Put(ctx, p.Object, f.data, f.info)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -3,6 +3,7 @@ package gc_test
 import (
 	"context"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -24,7 +25,6 @@ func TestAPassDoesNotHoldTheWholeBacklog(t *testing.T) {
 	wide := w.Create("wide", lanes*lane.Slots)
 	var segments []string
 	var reads int64
-	spillsIn := map[string][]objstore.Range{}
 	for range spills + 1 {
 		for range spillEntries {
 			segments = append(segments, w.Produce(wide))
@@ -37,9 +37,6 @@ func TestAPassDoesNotHoldTheWholeBacklog(t *testing.T) {
 		c, err := lane.Log{Catalog: w.Catalog}.ReadCheckpoint(t.Context(), share.Lane)
 		w.Must(err)
 		reads += int64(len(c.Spills))
-		for _, spill := range c.Spills {
-			spillsIn[spill.Object] = append(spillsIn[spill.Object], spill.Range)
-		}
 	}
 	w.Pass(2)
 
@@ -47,27 +44,17 @@ func TestAPassDoesNotHoldTheWholeBacklog(t *testing.T) {
 	before := liveBytes()
 	store := objstore.NewFaulty(w.Store, 1)
 	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-		// One request may read several spills.
-		for _, spill := range spillsIn[call.Name] {
-			isRead := call.Range.Offset <= spill.Offset && spill.Offset < call.Range.Offset+call.Range.Length
-			if call.Op == objstore.OpGet && isRead && done.Add(1) == reads {
-				held.Store(liveBytes() - before)
-			}
+		if call.Op == objstore.OpGet && strings.HasPrefix(call.Name, lane.Folder) && done.Add(1) == reads {
+			held.Store(liveBytes() - before)
 		}
 		return do()
 	})
 	w.cfg.Store = store
-	sweeper := gc.New(w.cfg)
-	w.Must(sweeper.SweepLog(t.Context()))
-	w.Must(sweeper.SweepLog(t.Context())) // reads none again
+	w.Must(gc.New(w.cfg).SweepLog(t.Context()))
 
 	// An entry takes some 600 bytes.
 	if entries := reads * spillEntries; done.Load() != reads || held.Load() > 100*entries {
 		t.Errorf("it read %d of %d spills, and held %d bytes for %d entries", done.Load(), reads, held.Load(), entries)
 	}
 	w.expect(true, segments...)
-
-	w.fold(wide)
-	w.Must(sweeper.SweepLog(t.Context()))
-	w.expect(false, segments...)
 }

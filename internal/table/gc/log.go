@@ -3,98 +3,65 @@ package gc
 import (
 	"context"
 	"errors"
-	"iter"
+	"hash/maphash"
 	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 const (
 	// maxDoomed bounds the names that a pass holds before it acts on them.
 	maxDoomed = 100_000
-
-	// After a pass that has listed manySegments, later ones begin where the last had to keep something, or else
-	// lateUploads before its horizon. S3 is slow to list past deletions. One in thoroughEvery finds what came later still.
-	manySegments  = 1000
-	lateUploads   = cluster.Generation(30)
-	thoroughEvery = 10 * time.Minute
+	// A pass holds the entries of only so many lanes, or spills. Hours without
+	// compactors leave tens of millions in all.
+	lanesAtOnce  = 64
+	spillsAtOnce = 64
 
 	// Checkpoints' objects linger beyond the horizon for the grace period, and this
 	// at most. Old retries are found by the trimmed entries among them: see lane.Log.Trace.
 	maxCheckpointLinger = time.Hour
 )
 
-// SweepLog makes one pass over segments and checkpoints. Only one call may run at a time.
+// SweepLog makes one pass over segments and checkpoints.
 func (s *Sweeper) SweepLog(ctx context.Context) error {
-	survey, err := s.survey(ctx)
+	fence, err := s.cfg.Cluster.Fence(ctx)
 	if err != nil {
 		return err
 	}
-	cutoff := s.chooseCutoff(survey)
-	needed, err := s.neededBelow(ctx, survey, cutoff)
+	needed, err := s.neededByLanes(ctx)
 	if err != nil {
 		return err
 	}
 	// Even with nothing to delete: a rollback shows only if it is behind a mark.
-	if err := s.confirm(ctx, s.cfg.Record); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return err
 	}
-	s.cutoffs = append(s.cutoffs, survey.now)
-
-	if err := s.sweepSegments(ctx, cutoff.Horizon, needed); err != nil {
-		return err
-	}
-	linger := cluster.Generation(min(s.cfg.Grace, maxCheckpointLinger) / cluster.Tick)
-	removeCheckpoints := func(ctx context.Context, doomed []string) error { return s.remove(ctx, "checkpoints", doomed) }
-	checkpoints := cluster.ListGenerations(ctx, s.cfg.Store, lane.Folder, 0, max(survey.now.Horizon, linger)-linger)
-	return sweepListed(ctx, removeCheckpoints, checkpoints, func(name string) bool { return has(needed, name) })
-}
-
-func (s *Sweeper) sweepSegments(ctx context.Context, horizon cluster.Generation, needed []uint64) error {
 	kept, err := s.cfg.Cluster.Kept(ctx)
 	if err != nil {
 		return err
 	}
-	thorough := time.Now().After(s.thoroughAt)
-	listing := cluster.ListSegmentFolders(ctx, s.cfg.Store, max(kept, s.sweptBelow), horizon)
-	if thorough {
-		listing = cluster.ListSegments(ctx, s.cfg.Store, kept, horizon)
-	}
-
-	listed, sweptBelow := 0, max(horizon, lateUploads)-lateUploads
-	err = sweepListed(ctx, s.removeSegments, listing, func(name string) bool {
-		listed++
-		if !has(needed, name) {
-			return false
-		}
-		g, _ := cluster.GenerationOf(name)
-		sweptBelow = min(sweptBelow, g)
-		return true
-	})
-	if err != nil {
+	if err := s.sweepFolder(ctx, s.removeSegments, segment.Folder, kept, fence.Horizon, needed); err != nil {
 		return err
 	}
-	s.sweptBelow = sweptBelow
-	if thorough && listed >= manySegments {
-		s.thoroughAt = time.Now().Add(min(s.cfg.Grace, thoroughEvery))
-	}
-	return nil
+	linger := cluster.Generation(min(s.cfg.Grace, maxCheckpointLinger) / cluster.Tick)
+	removeCheckpoints := func(ctx context.Context, doomed []string) error { return s.remove(ctx, "checkpoints", doomed) }
+	return s.sweepFolder(ctx, removeCheckpoints, lane.Folder, 0, max(fence.Horizon, linger)-linger, needed)
 }
 
-// removeSegments deletes some. One that was never committed may
+// removeSegments takes them in the order of their generations. One that was never committed may
 // have a claim, which a restore must not adopt while this node can still delete its blocks.
 func (s *Sweeper) removeSegments(ctx context.Context, doomed []string) error {
 	if len(doomed) > 0 && s.cfg.RecordHorizon != nil {
-		var newest cluster.Generation
-		for _, name := range doomed {
-			g, _ := cluster.GenerationOf(name)
-			newest = max(newest, g)
-		}
+		newest, _ := cluster.GenerationOf(doomed[len(doomed)-1])
 		if err := s.cfg.RecordHorizon(ctx, newest+1); err != nil {
 			return err
 		}
@@ -106,14 +73,115 @@ func (s *Sweeper) removeSegments(ctx context.Context, doomed []string) error {
 	return s.remove(ctx, "segments", doomed)
 }
 
-// sweepListed deletes what is not needed of some objects below the horizon.
-func sweepListed(ctx context.Context, remove func(context.Context, []string) error, listing iter.Seq2[objstore.Object, error], isNeeded func(string) bool) error {
+// neededByLanes returns the checkpoints' objects, and the segments with records
+// that a table lacks. A proposed file does not count: it may yet be dropped.
+func (s *Sweeper) neededByLanes(ctx context.Context) (*nameSet, error) {
+	view, err := s.cfg.Catalog.Read(ctx, catalog.Latest, topic.Keys, catalog.Prefix(index.RootPrefix))
+	if err != nil {
+		return nil, err
+	}
+	topics, err := topic.NewSet(view.Ranges[0])
+	if err != nil {
+		return nil, err
+	}
+	tables, err := index.DecodeTables(view.Ranges[1:])
+	if err != nil {
+		return nil, err
+	}
+	var queries []lane.Query
+	for _, id := range topics.LanesInUse() {
+		queries = append(queries, lane.Query{Lane: id, Folded: index.FoldedIn(topics, tables, id), SkipSpills: true})
+	}
+
+	// The catalog comes first, since it keeps the revision only for a while.
+	log := lane.Log{Catalog: s.cfg.Catalog, Store: s.cfg.Store}
+	needed := newNameSet()
+	var spills []lackedSpill
+	for queries := range slices.Chunk(queries, lanesAtOnce) {
+		tails, err := log.Tails(ctx, view.Revision, queries...)
+		if err != nil {
+			return nil, err
+		}
+		for i, tail := range tails {
+			folded := &queries[i].Folded
+			needed.addSegments(tail.Entries, folded)
+			needed.add(tail.Checkpoint.Objects()...)
+			for _, spill := range tail.Checkpoint.Spills {
+				if folded.LacksSpill(spill) {
+					spills = append(spills, lackedSpill{spill.Extent, folded})
+				}
+			}
+		}
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(spillsAtOnce)
+	for _, spill := range spills {
+		group.Go(func() error {
+			entries, err := log.ReadSpill(ctx, lane.Spill{Extent: spill.Extent})
+			needed.addSegments(entries, spill.folded)
+			return err
+		})
+	}
+	return needed, group.Wait()
+}
+
+// A lackedSpill has records that its lane's tables do not.
+type lackedSpill struct {
+	lane.Extent
+	folded *lane.Folded
+}
+
+// A nameSet holds a hash of each name. A collision only keeps an object until
+// the next pass, which has another seed. It is safe for concurrent use.
+type nameSet struct {
+	seed   maphash.Seed
+	mu     sync.Mutex
+	hashes map[uint64]struct{}
+}
+
+func newNameSet() *nameSet {
+	return &nameSet{seed: maphash.MakeSeed(), hashes: map[uint64]struct{}{}}
+}
+
+func (n *nameSet) add(names ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, name := range names {
+		n.hashes[maphash.String(n.seed, name)] = struct{}{}
+	}
+}
+
+// addSegments adds those of the entries that are not folded.
+func (n *nameSet) addSegments(entries []*lane.Entry, folded *lane.Folded) {
+	names := make([]string, 0, len(entries))
+	for _, e := range entries {
+		if folded.Lacks(e) {
+			names = append(names, e.Block.Segment)
+		}
+	}
+	n.add(names...)
+}
+
+func (n *nameSet) has(name string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_, found := n.hashes[maphash.String(n.seed, name)]
+	return found
+}
+
+// sweepFolder deletes what is not needed from a folder whose names sort by
+// generation, so that the listing can stop at the horizon. It keeps all that is
+// older than from.
+func (s *Sweeper) sweepFolder(ctx context.Context, remove func(context.Context, []string) error, folder string, from, horizon cluster.Generation, needed *nameSet) error {
 	var doomed []string
-	for object, err := range listing {
+	for object, err := range s.cfg.Store.List(ctx, folder) {
 		if err != nil {
 			return err
 		}
-		if !isNeeded(object.Name) {
+		if g, ours := cluster.GenerationOf(object.Name); ours && g >= horizon {
+			break
+		} else if ours && g >= from && !needed.has(object.Name) {
 			doomed = append(doomed, object.Name)
 		}
 		if len(doomed) == maxDoomed {
@@ -126,9 +194,25 @@ func sweepListed(ctx context.Context, remove func(context.Context, []string) err
 	return remove(ctx, doomed)
 }
 
-// dropKeys deletes those of deleted topics' tables, or of dead lanes.
+// dropKeys deletes the catalog keys of deleted topics' tables and of dead lanes.
 // Neither kind of id is ever used again, so it does not matter how late it acts.
-func (s *Sweeper) dropKeys(ctx context.Context, drops []catalog.Op) error {
+func (s *Sweeper) dropKeys(ctx context.Context, topics *topic.Set, tables map[topic.ID]*index.Table) error {
+	var drops []catalog.Op
+	for id := range tables {
+		if topics.ByID(id) == nil {
+			drops = append(drops, index.Drop(id)...)
+		}
+	}
+	topics, err := s.closeUnusedBand(ctx, topics)
+	if err != nil {
+		return err
+	}
+	laneDrops, err := s.deadLaneDrops(ctx, topics)
+	if err != nil {
+		return err
+	}
+	drops = append(drops, laneDrops...)
+
 	if len(drops) > 0 {
 		if err := s.cfg.Cluster.Verify(ctx); err != nil {
 			return err
@@ -161,10 +245,6 @@ const lanesPerProbe = 64
 // deadLaneDrops returns what deletes the keys that dead lanes still have. A run of
 // them may be a million lanes that were dropped long ago, so it skips to those with keys.
 func (s *Sweeper) deadLaneDrops(ctx context.Context, topics *topic.Set) (drops []catalog.Op, _ error) {
-	topics, err := s.closeUnusedBand(ctx, topics)
-	if err != nil {
-		return nil, err
-	}
 	runs := topics.DeadRuns()
 	for len(runs) > 0 {
 		firsts, err := s.firstTraced(ctx, runs)

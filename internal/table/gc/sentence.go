@@ -5,14 +5,11 @@ import (
 	"errors"
 	"hash/maphash"
 	"maps"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -30,8 +27,6 @@ type sentence struct {
 	Cluster cluster.Identity   `json:"Cluster"` // a restored catalog may name them after all
 	Due     cluster.Generation `json:"Due"`     // in which they may go
 	Objects []string           `json:"Objects"`
-	// Deleted, if set, says when the objects' topics were deleted. They go only if those are purged: see purge.go.
-	Deleted map[topic.ID]cluster.Generation `json:"Deleted,omitempty"`
 }
 
 // sentences is what a Sweeper remembers of those in the store, by their names.
@@ -68,14 +63,12 @@ func (all sentences) hashes() (hashes []uint64) {
 	return hashes
 }
 
-func (s *Sweeper) graceWithSlack() time.Duration { return s.cfg.Grace + min(s.cfg.Grace/5, maxSlack) }
-
-// pronounce starts the grace period of objects that have been judged. deleted is nil unless deleted topics name them.
-func (s *Sweeper) pronounce(ctx context.Context, orphans map[Share][]string, deleted map[topic.ID]cluster.Generation) error {
-	if len(orphans) == 0 {
+// pronounce starts the grace period of objects that have been judged.
+func (s *Sweeper) pronounce(ctx context.Context, objects []string) error {
+	if len(objects) == 0 {
 		return nil
 	}
-	if err := s.confirm(ctx, s.cfg.RecordKeys); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return err
 	}
 	// Read now: the generation in which the pass began may be long past.
@@ -83,31 +76,23 @@ func (s *Sweeper) pronounce(ctx context.Context, orphans map[Share][]string, del
 	if err != nil {
 		return err
 	}
-	due := fence.Generation.After(s.graceWithSlack())
-	for share, objects := range orphans {
-		for part := range slices.Chunk(objects, maxSentenceObjects) {
-			name, x := path.Join(Folder, string(share), s.cfg.Cluster.NewName()), sentence{s.cfg.Cluster.Identity(), due, part, deletionsOf(part, deleted)}
-			if err := s.cfg.Store.Put(ctx, name, sentenceFormat.Marshal(x)); err != nil {
-				return err
-			}
-			s.sentences[name] = x.pending(fence.Generation)
+	due := fence.Generation.After(s.cfg.Grace + min(s.cfg.Grace/5, maxSlack))
+	for part := range slices.Chunk(objects, maxSentenceObjects) {
+		name, x := Folder+s.cfg.Cluster.NewName(), sentence{s.cfg.Cluster.Identity(), due, part}
+		if err := s.cfg.Store.Put(ctx, name, sentenceFormat.Marshal(x)); err != nil {
+			return err
 		}
+		s.sentences[name] = x.pending(fence.Generation)
 	}
 	return nil
 }
 
-// shareOf returns the one that a sentence's objects are in.
-func shareOf(sentence string) Share {
-	folder, _ := path.Split(strings.TrimPrefix(sentence, Folder))
-	return Share(strings.TrimSuffix(folder, "/"))
-}
-
-// execute learns which sentences the store has for some Shares, and carries out those that
-// are due. It need store nothing, so it frees a store that takes nothing more: their
+// execute learns which sentences are in the store, and carries out those that
+// are due. It stores nothing, so it frees a store that takes nothing more: their
 // recovery roots and marks were left when they were pronounced.
 //
 // If nobody advances the generations, this node measures the time in their place.
-func (s *Sweeper) execute(ctx context.Context, shares []Share) error {
+func (s *Sweeper) execute(ctx context.Context) error {
 	fence, err := s.cfg.Cluster.Fence(ctx)
 	if err != nil {
 		return err
@@ -120,7 +105,7 @@ func (s *Sweeper) execute(ctx context.Context, shares []Share) error {
 			return err
 		}
 		name := object.Name
-		if _, ours := cluster.GenerationOf(name); !ours || !shareOf(name).overlaps(shares) {
+		if _, ours := cluster.GenerationOf(name); !ours {
 			continue
 		}
 		listed[name] = true
@@ -144,11 +129,7 @@ func (s *Sweeper) execute(ctx context.Context, shares []Share) error {
 			}
 			verified = true
 		}
-		objects, err := s.condemned(ctx, x)
-		if err != nil {
-			return err
-		}
-		if err := s.remove(ctx, "tables", objects); err != nil {
+		if err := s.remove(ctx, "tables", x.Objects); err != nil {
 			return err
 		}
 		if err := s.cfg.Store.Delete(ctx, name); err != nil {

@@ -13,7 +13,7 @@ import (
 	"github.com/tarnhq/tarn/test/golden"
 )
 
-var sample = sentence{cluster.Identity{ID: "0123456789abcdef", Epoch: 2, Bound: true}, 77, []string{"tables/a", "tables/b"}, nil}
+var sample = sentence{cluster.Identity{ID: "0123456789abcdef", Epoch: 2, Bound: true}, 77, []string{"tables/a", "tables/b"}}
 
 func TestSentenceFormatIsStable(t *testing.T) {
 	golden.Equal(t, "sentence", sentenceFormat.Marshal(sample))
@@ -25,7 +25,7 @@ func executeOne(t *testing.T, stored func(cluster.Identity) []byte) (deleted boo
 	w.Must(w.Store.Put(t.Context(), sample.Objects[0], nil))
 	w.Must(w.Store.Put(t.Context(), Folder+w.Cluster.NewName(), stored(w.Cluster.Identity())))
 	w.Pass(int(sample.Due))
-	_ = New(Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Logger: w.Logger}).execute(t.Context(), []Share{""})
+	_ = New(Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Logger: w.Logger}).execute(t.Context())
 	return len(w.Store.Objects(sample.Objects[0])) == 0
 }
 
@@ -33,7 +33,7 @@ func TestSentenceFromBeforeARestoreIsNotCarriedOut(t *testing.T) {
 	for epochs, want := range []bool{true, false} {
 		got := executeOne(t, func(id cluster.Identity) []byte {
 			id.Epoch -= uint16(epochs)
-			return sentenceFormat.Marshal(sentence{id, sample.Due, sample.Objects, nil})
+			return sentenceFormat.Marshal(sentence{id, sample.Due, sample.Objects})
 		})
 		if got != want {
 			t.Errorf("%d epochs old: deleted is %v", epochs, got)
@@ -44,7 +44,7 @@ func TestSentenceFromBeforeARestoreIsNotCarriedOut(t *testing.T) {
 func TestOneWrongAnswerCutsNoGracePeriodShort(t *testing.T) {
 	w := tabletest.New(t, time.Second)
 	w.Must(w.Store.Put(t.Context(), sample.Objects[0], nil))
-	w.Must(w.Store.Put(t.Context(), Folder+w.Cluster.NewName(), sentenceFormat.Marshal(sentence{w.Cluster.Identity(), sample.Due, sample.Objects, nil})))
+	w.Must(w.Store.Put(t.Context(), Folder+w.Cluster.NewName(), sentenceFormat.Marshal(sentence{w.Cluster.Identity(), sample.Due, sample.Objects})))
 	store := objstore.NewFaulty(w.Store, 1)
 	s := New(Config{Catalog: w.Catalog, Store: store, Cluster: w.Cluster, Logger: w.Logger})
 
@@ -58,11 +58,11 @@ func TestOneWrongAnswerCutsNoGracePeriodShort(t *testing.T) {
 		}
 		return do()
 	})
-	if s.execute(t.Context(), []Share{""}) == nil {
+	if s.execute(t.Context()) == nil {
 		t.Fatal("the pass did not fail")
 	}
 	store.SetHook(nil)
-	w.Must(s.execute(t.Context(), []Share{""}))
+	w.Must(s.execute(t.Context()))
 	if len(w.Store.Objects(sample.Objects[0])) == 0 {
 		t.Error("it deleted what a query may still be reading")
 	}

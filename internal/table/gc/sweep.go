@@ -4,8 +4,8 @@
 // commit. So every pass goes in this order:
 //
 //  1. Read the horizon. No commit can now newly name an object below it.
-//  2. Read all that could name an object: each band, or each table, at one revision of the
-//     catalog. What it does not name there from below the horizon, it never names again.
+//  2. Read all that could name an object, at one revision of the catalog. An
+//     object below the horizon that is unnamed there is unnamed for ever.
 //  3. Leave a recovery root that is no older, so that no restore can name what
 //     is about to go.
 //  4. Check that the catalog is the bucket's own, and not an old copy of it. A
@@ -51,16 +51,9 @@ const (
 	maxSlack = time.Minute
 
 	deleteBatch        = 1000 // the most that S3 takes at once
-	maxParallelDeletes = 32   // the store paces them
+	maxParallelDeletes = 8
 	maxParallelTables  = 8
 )
-
-// Takes returns about how long an object that its table has ceased to name stays at most, in a healthy cluster.
-// Generations run a little slow, and one pass sentences it and another deletes it.
-func Takes(grace time.Duration) time.Duration {
-	pause := min(max(minPause, grace/4), maxTablePause)
-	return maxTrail + grace + grace/20 + min(grace/5, maxSlack) + 2*pause
-}
 
 // Config is what a Sweeper needs.
 type Config struct {
@@ -73,15 +66,11 @@ type Config struct {
 	// Mine tells whether it is this node's turn. It is a hint that saves
 	// requests; nil means always.
 	Mine func() bool
-	// Shares tells which tables this node should sweep, as a hint too. If it is nil they go with Mine.
-	Shares func() []Share
 	// Unattended tells whether it is nobody's turn, as when every compactor has left its
 	// work because the store takes no writes. It may be nil.
 	Unattended func() bool
 	// Record leaves a recovery root in the bucket. Without it there is none.
 	Record func(context.Context) error
-	// RecordKeys is Record without the bands' entries, which name nothing of a table. If it is nil, Record is used.
-	RecordKeys func(context.Context) error
 	// RecordHorizon keeps any restore from adopting a claim whose segment is below a horizon. It may be nil if Record is.
 	RecordHorizon func(context.Context, cluster.Generation) error
 
@@ -92,12 +81,6 @@ type Config struct {
 // A Sweeper moves the cluster's fence, and deletes what falls behind it.
 type Sweeper struct {
 	cfg Config
-
-	// These belong to the pass over the log.
-	cutoffs    []cutoff // of earlier passes that were confirmed, oldest first
-	spilled    map[string]*spilled
-	sweptBelow cluster.Generation // the last pass left no older segment
-	thoroughAt time.Time
 
 	// These belong to the pass over the tables.
 	index     *index.Reader
@@ -110,16 +93,12 @@ type Sweeper struct {
 
 // New returns a Sweeper.
 func New(cfg Config) *Sweeper {
-	if cfg.RecordKeys == nil {
-		cfg.RecordKeys = cfg.Record
-	}
 	metrics := promauto.With(cfg.Registerer)
 	counter := func(name, help string) *prometheus.CounterVec {
 		return metrics.NewCounterVec(prometheus.CounterOpts{Name: "tarn_sweep_" + name, Help: help}, []string{"kind"})
 	}
 	return &Sweeper{
 		cfg: cfg, index: index.NewReader(cfg.Store, indexCacheBytes), censuses: map[topic.ID]*census{}, sentences: sentences{},
-		spilled:  map[string]*spilled{},
 		deleted:  counter("deleted_total", "Objects deleted."),
 		passes:   counter("passes_total", "Passes completed."),
 		failures: counter("failures_total", "Passes that could not be completed."),
@@ -136,27 +115,11 @@ func (s *Sweeper) Run(ctx context.Context) error {
 	pause := max(minPause, s.cfg.Grace/4)
 	clock := clock{cluster: s.cfg.Cluster, trail: min(max(minTrail, 2*s.cfg.Grace), maxTrail)}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.repeat(ctx, "clock", s.isMine, cluster.Tick, clock.tick, nil) })
-	group.Go(func() error { return s.repeat(ctx, "log", s.isMine, min(pause, maxLogPause), s.SweepLog, nil) })
-	group.Go(func() error {
-		return s.repeat(ctx, "tables", s.hasShares, min(pause, maxTablePause), s.SweepTables, s.makeRoom)
-	})
-	group.Go(func() error { return s.repeat(ctx, "probes", s.isMine, min(pause, maxTablePause), s.sweepProbes, nil) })
-	if s.cfg.Store.Log() != nil {
-		group.Go(func() error {
-			return s.repeat(ctx, "log-buckets", s.isMine, min(pause, maxLogPause), s.mendLogBuckets, nil)
-		})
-	}
+	group.Go(func() error { return s.repeat(ctx, "clock", cluster.Tick, clock.tick, nil) })
+	group.Go(func() error { return s.repeat(ctx, "log", min(pause, maxLogPause), s.SweepLog, nil) })
+	group.Go(func() error { return s.repeat(ctx, "tables", min(pause, maxTablePause), s.SweepTables, s.makeRoom) })
+	group.Go(func() error { return s.repeat(ctx, "probes", min(pause, maxTablePause), s.sweepProbes, nil) })
 	return group.Wait()
-}
-
-// mendLogBuckets lets one that was emptied count again, so that the cluster can bear the loss of another.
-func (s *Sweeper) mendLogBuckets(ctx context.Context) error {
-	mended, err := s.cfg.Store.Log().Mend(ctx, s.cfg.Cluster.Identity().ID)
-	for _, name := range mended {
-		s.cfg.Logger.Warn("a log bucket had been emptied; the segments that had no second copy are now in the main bucket too", "bucket", name)
-	}
-	return err
 }
 
 // makeRoom deletes what was judged while the store still took writes. If it is at a
@@ -165,19 +128,19 @@ func (s *Sweeper) makeRoom(ctx context.Context) error {
 	if !s.unattended() {
 		return nil
 	}
-	return s.execute(ctx, []Share{""})
+	return s.execute(ctx)
 }
 
 func (s *Sweeper) unattended() bool { return s.cfg.Unattended != nil && s.cfg.Unattended() }
 
 // repeat waits at least pause from the end of one pass to the start of the next,
 // or less after a failure. When it is not this node's turn it calls otherwise, unless that is nil.
-func (s *Sweeper) repeat(ctx context.Context, kind string, isMine func() bool, pause time.Duration, pass, otherwise func(context.Context) error) error {
+func (s *Sweeper) repeat(ctx context.Context, kind string, pause time.Duration, pass, otherwise func(context.Context) error) error {
 	passes, failures := s.passes.WithLabelValues(kind), s.failures.WithLabelValues(kind)
 	var patience catalog.Patience
 	for {
 		wait := min(pause, minPause)
-		if isMine() {
+		if s.cfg.Mine == nil || s.cfg.Mine() {
 			err := pass(ctx)
 			worthReporting := patience.Exhausted(err)
 			switch {
@@ -206,9 +169,9 @@ func (s *Sweeper) repeat(ctx context.Context, kind string, isMine func() bool, p
 }
 
 // confirm comes between a verdict and anything that acts on it.
-func (s *Sweeper) confirm(ctx context.Context, record func(context.Context) error) error {
-	if record != nil {
-		if err := record(ctx); err != nil {
+func (s *Sweeper) confirm(ctx context.Context) error {
+	if s.cfg.Record != nil {
+		if err := s.cfg.Record(ctx); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -244,11 +243,11 @@ func TestDeletedTopicLeavesNothing(t *testing.T) {
 
 type countedRanges struct {
 	catalog.Catalog
-	ranges *atomic.Int64
+	ranges *int
 }
 
 func (c countedRanges) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
-	c.ranges.Add(int64(len(ranges)))
+	*c.ranges += len(ranges)
 	return c.Catalog.Read(ctx, at, ranges...)
 }
 
@@ -282,11 +281,11 @@ func TestLanesOfDeletedTopicsAreDroppedAndThenCostNothing(t *testing.T) {
 			t.Errorf("the bands %v are in use, and %v have entries", want, got)
 		}
 
-		var ranges atomic.Int64
+		var ranges int
 		w.cfg.Catalog = countedRanges{w.Catalog, &ranges}
 		w.Must(w.sweepAll())
-		if ranges.Load() >= lanesEach {
-			t.Errorf("later passes read %d ranges", ranges.Load())
+		if ranges >= lanesEach {
+			t.Errorf("later passes read %d ranges", ranges)
 		}
 	})
 }

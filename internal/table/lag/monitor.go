@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -80,14 +79,10 @@ func (m *Monitor) measure(ctx context.Context, meter *Meter) ([]prometheus.Metri
 	if err != nil {
 		return nil, err
 	}
-	var mayWait time.Duration
-	if index.FilesMayWait(m.cfg.Topics.Current()) {
-		mayWait = index.MaxUnwatchedWait
-	}
-	return report(topics, oldest, now, mayWait), nil
+	return report(topics, oldest, now), nil
 }
 
-func report(topics []*topic.Topic, oldest map[topic.ID]time.Time, now time.Time, mayWait time.Duration) []prometheus.Metric {
+func report(topics []*topic.Topic, oldest map[topic.ID]time.Time, now time.Time) []prometheus.Metric {
 	type lateTable struct {
 		name string
 		by   time.Duration
@@ -97,7 +92,7 @@ func report(topics []*topic.Topic, oldest map[topic.ID]time.Time, now time.Time,
 	for _, t := range topics {
 		if since, ok := oldest[t.ID]; ok {
 			worst = max(worst, now.Sub(since))
-			if by := now.Sub(since) - t.Config.TableLag() - mayWait; by > 0 {
+			if by := now.Sub(since) - t.Config.TableLag(); by > 0 {
 				late = append(late, lateTable{t.Name, by})
 			}
 		}

@@ -16,8 +16,6 @@ import (
 type moment struct {
 	*index.Table
 	revision catalog.Revision
-	// ledger is the newest page of the ledger of transactions.
-	ledger []catalog.Item
 
 	fence cluster.Fence // from just before
 	// topic is from just after. If it exists then it existed at the revision,
@@ -30,18 +28,18 @@ func (l *Loader) now(ctx context.Context, id topic.ID) (*moment, error) {
 	if err != nil {
 		return nil, err
 	}
-	view, err := l.readWithLedger(ctx, id, index.Ranges(id))
+	view, err := l.cfg.Catalog.Read(ctx, catalog.Latest, index.Ranges(id)...)
 	if err != nil {
 		return nil, err
 	}
-	table, err := index.DecodeTable(id, view.Ranges[1:])
+	table, err := index.DecodeTable(id, view.Ranges)
 	if err != nil {
 		return nil, err
 	}
 	if err := l.cfg.Topics.Sync(ctx); err != nil {
 		return nil, err
 	}
-	m := &moment{Table: table, revision: view.Revision, ledger: view.Ranges[0], fence: fence, topic: l.cfg.Topics.Current().ByID(id)}
+	m := &moment{Table: table, revision: view.Revision, fence: fence, topic: l.cfg.Topics.Current().ByID(id)}
 	if m.topic == nil {
 		return nil, topic.ErrNotFound
 	}
@@ -65,14 +63,9 @@ type committed struct {
 	last    Table
 	standIn answer // see loadEmpty and loadUpgraded
 	held    *holding
-	// givenUpOn is the revision up to which proposals have been awaited in vain.
-	givenUpOn catalog.Revision
 }
 
 func (c *committed) load(ctx context.Context) (Table, error) {
-	if err := c.awaitWaitingFiles(ctx); err != nil {
-		return Table{}, err
-	}
 	view, err := c.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(index.RootKey(c.id)), catalog.Key(topic.SentinelKey))
 	if err != nil {
 		return Table{}, err
@@ -95,19 +88,7 @@ func (c *committed) load(ctx context.Context) (Table, error) {
 	if state.Edition < shred.Edition {
 		return c.loadUpgraded(ctx)
 	}
-	table, err := c.loadStored(ctx, state)
-	if err != nil {
-		return Table{}, err
-	}
-	return table, c.awaitShowable(ctx, decoded)
-}
-
-// awaitShowable keeps a table from going back if the catalog is lost. Only a load just after a commit has to wait.
-func (l *Loader) awaitShowable(ctx context.Context, root *index.Root) error {
-	if l.cfg.AwaitShowable == nil {
-		return nil
-	}
-	return l.cfg.AwaitShowable(ctx, root.Revision)
+	return c.loadStored(ctx, state)
 }
 
 func (c *committed) loadStored(ctx context.Context, state snapshot.State) (Table, error) {
@@ -116,7 +97,7 @@ func (c *committed) loadStored(ctx context.Context, state snapshot.State) (Table
 		if err != nil {
 			return Table{}, err
 		}
-		c.state, c.last = state, Table{Location: c.reader.Bucket.URL(state.Metadata), Metadata: data}
+		c.state, c.last = state, Table{c.reader.Bucket.URL(state.Metadata), data}
 		c.standIn = answer{}
 		c.held.set(int64(len(data)))
 	}
@@ -132,9 +113,6 @@ func (c *committed) loadUpgraded(ctx context.Context) (Table, error) {
 	}
 	grower, err := c.layout(ctx, m.topic, m.Table)
 	if err != nil {
-		return Table{}, err
-	}
-	if err := c.awaitShowable(ctx, m.Root); err != nil {
 		return Table{}, err
 	}
 	next := contents{layout: grower.Layout(), base: m.Root.Iceberg}
@@ -157,7 +135,7 @@ func (c *committed) loadUpgraded(ctx context.Context) (Table, error) {
 
 	generation := c.cfg.Cluster.Generation()
 	object := metadataObject(c.id, c.cfg.Cluster.NewName())
-	table := Table{Location: c.reader.Bucket.URL(object), Metadata: metadata.Encode()}
+	table := Table{c.reader.Bucket.URL(object), metadata.Encode()}
 	if err := c.cfg.Store.Put(ctx, object, table.Metadata); err != nil {
 		return Table{}, err
 	}

@@ -7,10 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/tarnhq/tarn/internal/base/processors"
 )
 
 const (
@@ -33,11 +30,6 @@ const (
 	basePatience     = time.Second
 	patiencePerMiB   = 60 * time.Millisecond
 	patiencePerEntry = 500 * time.Microsecond
-	// Or if it takes a third longer than three in four of at least so many others did.
-	minPacedParts = 4
-	minPatience   = 500 * time.Millisecond
-	// Where processors are short, all parts are slow, and a second broker would only make them slower.
-	crowdedPatience = 5
 )
 
 // A Helper is a broker that can fold parts of union reads.
@@ -126,46 +118,13 @@ func (l *Loader) helpers() []Helper {
 }
 
 func (p *part) patience() time.Duration {
-	patience := basePatience + time.Duration(min(p.bytes, maxPartBytes)>>20)*patiencePerMiB + time.Duration(p.entries)*patiencePerEntry
-	if processors.Crowded() {
-		patience *= crowdedPatience
-	}
-	return patience
-}
-
-// A pace tells from the first of a load's parts how long the others should take. A load
-// is as slow as its slowest part, and among dozens of brokers one is often short of CPU.
-// When all are slow, so is the pace, and nothing is asked for twice on its account.
-type pace struct {
-	awaited  atomic.Int64  // results, until known is closed
-	known    chan struct{} // nil for a load with too few parts to compare
-	patience time.Duration
-}
-
-// newPace takes the number of parts that begin together.
-func newPace(parts int) *pace {
-	p := new(pace)
-	if parts >= minPacedParts {
-		p.known = make(chan struct{})
-		p.awaited.Store(int64(parts) * 3 / 4)
-	}
-	return p
-}
-
-func (p *pace) note(took time.Duration) {
-	if p.awaited.Add(-1) == 0 {
-		p.patience = max(took*4/3, minPatience)
-		close(p.known)
-	}
+	return basePatience + time.Duration(min(p.bytes, maxPartBytes)>>20)*patiencePerMiB + time.Duration(p.entries)*patiencePerEntry
 }
 
 // delegate has a part folded by some broker. If that fails or is slow it asks the
 // next, and takes the first result. Only this broker's own error is returned: another's
 // may mean no more than that it is dead, cut off or of another release.
-func (l *Loader) delegate(ctx context.Context, p *part, pace *pace) (*result, error) {
-	if p.uploads != nil {
-		return l.ask(ctx, "", p)
-	}
+func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
 	type outcome struct {
 		address string
 		*result
@@ -201,14 +160,8 @@ func (l *Loader) delegate(ctx context.Context, p *part, pace *pace) (*result, er
 		})
 	}
 
-	began, paceKnown := time.Now(), pace.known
 	for tryNext(); ; {
 		select {
-		case <-paceKnown:
-			paceKnown = nil
-			if len(tried) == 1 {
-				overdue.Reset(min(p.patience(), pace.patience) - time.Since(began))
-			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-overdue.C:
@@ -220,7 +173,6 @@ func (l *Loader) delegate(ctx context.Context, p *part, pace *pace) (*result, er
 				for _, slower := range tried[:slices.Index(tried, o.address)] {
 					l.roster.rest(slower)
 				}
-				pace.note(time.Since(began))
 				return o.result, nil
 			case o.address == "" || ctx.Err() != nil:
 				return nil, o.err

@@ -10,8 +10,7 @@
 // (tail.go). It cuts that into parts, and hands them to idle brokers (helpers.go),
 // which read the entries, fold them and upload the files (worker.go). It answers
 // once the pieces that came back leave no offset out. So a helper that is dead, slow
-// or behind costs time only, and the largest tail grows with the cluster. A small tail takes
-// a shorter way (nearby.go).
+// or behind costs time only, and the largest tail grows with the cluster.
 //
 // Nothing in the catalog names what this package writes, so the sweep sentences
 // it as soon as it is below the horizon. An answer therefore names such an
@@ -33,7 +32,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/fair"
@@ -41,7 +39,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/fold"
@@ -80,13 +77,10 @@ type Config struct {
 	Bucket     string
 	Cluster    *cluster.Cluster
 	Topics     *topic.Registry
-	Ledger     *txn.Ledger // needed only for events of transactions
 	Schemas    fold.Schemas
 	LayoutRoom *fold.LayoutRoom
 	// Now is the cluster's time, or the zero Time while there is none. It only dates answers.
 	Now func() time.Time
-	// AwaitShowable, if set, returns once a restore would not take back a commit of some revision.
-	AwaitShowable func(context.Context, catalog.Revision) error
 
 	// MemoryBytes bounds all that the Loader holds, for its own loads and for other brokers'.
 	MemoryBytes int64
@@ -94,12 +88,8 @@ type Config struct {
 	DelegateBytes int64
 	// Helpers returns the brokers that may fold parts now. If it is nil, this one folds all.
 	Helpers func() []Helper
-	// Overloaded, if set, reports whether producers are waiting for processors. Large tails then wait too.
-	Overloaded func() bool
 	// Call hands a request to a Helper's Loader.Help.
 	Call func(ctx context.Context, address string, request []byte) ([]byte, error)
-	// CachedBlock is that of fold.EncoderConfig.
-	CachedBlock func(segment.Ref) *segment.Block
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -109,8 +99,6 @@ type Config struct {
 type Table struct {
 	Location string
 	Metadata []byte
-	// Linkable says that its tail is best read from this broker: see links.go.
-	Linkable bool
 }
 
 // A Loader loads the tables of all topics.
@@ -127,9 +115,6 @@ type Loader struct {
 	shelf        *shelf
 	roster       roster
 	small, large queue
-	nearbyLoads  *semaphore.Weighted
-	prefetching  *semaphore.Weighted // bytes of latest's files
-	recent       *recentObjects
 
 	offenders       *fair.Offenders
 	failureLog      rate.Sometimes
@@ -141,8 +126,8 @@ type Loader struct {
 // views shares work among the loads of one table. Joining a load that is under
 // way could miss an event, so those who arrive meanwhile share the next.
 type views struct {
-	committed, union, latest *catalog.Fresh[Table]
-	callers                  *callers // of union
+	committed, union *catalog.Fresh[Table]
+	callers          *callers // of union
 
 	// These belong to the shelf.
 	users     int
@@ -162,13 +147,10 @@ func New(cfg Config) *Loader {
 		layouts:   fold.Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Room: cfg.LayoutRoom, Logger: cfg.Logger},
 		checker:   readback.New("live", cfg.Store, cfg.Logger, cfg.Registerer),
 
-		loads:       fair.NewSlots(maxLoads, maxWaitingLoads),
-		shelf:       newShelf(cfg.MemoryBytes / viewsShare),
-		roster:      roster{seed: maphash.MakeSeed(), running: map[string]int{}, resting: map[string]time.Time{}},
-		nearbyLoads: semaphore.NewWeighted(maxNearbyLoads),
-		prefetching: semaphore.NewWeighted(cfg.MemoryBytes / recentShare),
-		recent:      newRecentObjects(cfg.MemoryBytes / recentShare),
-		failureLog:  rate.Sometimes{Interval: failureLogGap},
+		loads:      fair.NewSlots(maxLoads, maxWaitingLoads),
+		shelf:      newShelf(cfg.MemoryBytes / viewsShare),
+		roster:     roster{seed: maphash.MakeSeed(), running: map[string]int{}, resting: map[string]time.Time{}},
+		failureLog: rate.Sometimes{Interval: failureLogGap},
 	}
 	l.small, l.large = newQueues(&cfg, l.checker)
 	l.addMetrics()
@@ -243,8 +225,6 @@ func (l *Loader) open(id topic.ID) *views {
 		u := &union{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
 		v.committed = catalog.NewFresh(retrying(c.load))
 		v.union = catalog.NewFresh(retrying(u.load))
-		x := &latest{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
-		v.latest = catalog.NewFresh(retrying(x.load))
 		v.callers = &u.callers
 	})
 }
@@ -254,11 +234,7 @@ func retrying(load func(context.Context) (Table, error)) func(context.Context) (
 	return func(ctx context.Context) (table Table, err error) {
 		ctx = objstore.Foreground(ctx)
 		for range maxAttempts {
-			// A load that begins again names its files afresh, and may find newer metadata.
-			err = objstore.Afresh(ctx, func(ctx context.Context) (err error) {
-				table, err = load(ctx)
-				return err
-			})
+			table, err = load(ctx)
 			gone := errors.Is(err, objstore.ErrNotFound) || errors.Is(err, catalog.ErrCompacted)
 			if !gone && !errors.Is(err, errOvertaken) && !errors.Is(err, errInconsistent) {
 				break

@@ -14,11 +14,10 @@ import (
 
 // The shares of Config.MemoryBytes, as divisors.
 const (
-	largeShare  = 2  // folding large tails
-	smallShare  = 4  // folding small ones
-	pagesShare  = 8  // the entries of both
-	viewsShare  = 8  // what is known of each table's files
-	recentShare = 16 // what engines may read from here; it comes out of smallShare
+	largeShare = 2 // folding large tails
+	smallShare = 4 // folding small ones
+	pagesShare = 8 // the entries of both
+	viewsShare = 8 // what is known of each table's files
 )
 
 // viewBytes is for a table's views while they hold nothing.

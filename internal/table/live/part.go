@@ -11,7 +11,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/state/txn"
 )
 
 // What brokers say to each other. See docs/formats/live.md.
@@ -42,16 +41,12 @@ type part struct {
 	// Generation is the oldest that a file should have.
 	Generation cluster.Generation `json:"generation"`
 	MaxExcess  int64              `json:"max_excess"` // see fold.Job
-	// Confirmed is the position of the ledger as of which transactions count.
-	Confirmed txn.Position `json:"confirmed,omitempty"`
 
 	// These two only decide in which queue it waits.
 	User  string `json:"user"`
 	Small bool   `json:"small,omitempty"`
 
 	bytes, entries int64 // guesses, which are not sent
-	// uploads is set only on the broker that was asked. The result then does not wait for them.
-	uploads *uploads
 }
 
 // A result is what came of a part.
@@ -68,12 +63,8 @@ type piece struct {
 	Files []file `json:"files"`
 	// Holes has the runs of its files, and of what is in no file, that have holes.
 	Holes []tablefile.Run `json:"holes,omitempty"`
-	// Confirmed is its part's, if it has transactions. Undecided says that it leaves out some that were still open.
-	Confirmed txn.Position `json:"confirmed,omitempty"`
-	Undecided bool         `json:"undecided,omitempty"`
 
-	reused    bool // it has been in an earlier load
-	uploading bool // its files may not be in the store yet
+	reused bool // it has been in an earlier load
 }
 
 // A file is one that is uploaded.
@@ -83,11 +74,6 @@ type file struct {
 }
 
 func (f *file) proposal() *index.Proposal { return &index.Proposal{Object: f.Object, Info: f.Info} }
-
-// holdsAt reports whether p has the same events as of a position of the ledger.
-func (p *piece) holdsAt(confirmed txn.Position) bool {
-	return p.Confirmed == confirmed || p.Confirmed < confirmed && !p.Undecided
-}
 
 // generation returns the oldest among p's files.
 func (p *piece) generation() cluster.Generation {
@@ -144,7 +130,7 @@ func decodeResult(id topic.ID, data []byte) (*result, error) {
 			return nil, errors.New("a piece has no spans")
 		}
 		for _, f := range p.Files {
-			if _, named := cluster.GenerationOf(f.Object); !named || !strings.HasPrefix(f.Object, Folder(id)) {
+			if _, named := cluster.GenerationOf(f.Object); !named || !strings.HasPrefix(f.Object, folder(id)) {
 				return nil, fmt.Errorf("%s is not a file of this table's tail", f.Object)
 			}
 		}

@@ -16,7 +16,7 @@ var (
 	goldenPart  = &part{Cluster: "c", Epoch: 1, Topic: goldenTopic, Spans: []span{{Lane: 3, From: 4, To: 9}}, Generation: 5, MaxExcess: 6, User: "u", Small: true}
 	goldenPiece = &piece{
 		Spans: []span{{Lane: 3, From: 4, To: 9, Begin: 10, End: 12}},
-		Files: []file{{Object: Folder(goldenTopic) + "g00000005-0123456789abcdef-1.parquet", Info: tablefile.Info{Layout: 1, Size: 900, Rows: 2}}},
+		Files: []file{{Object: folder(goldenTopic) + "g00000005-0123456789abcdef-1.parquet", Info: tablefile.Info{Layout: 1, Size: 900, Rows: 2}}},
 	}
 )
 

@@ -34,20 +34,19 @@ func (l *Loader) dateMs() int64 {
 	return undatedMs
 }
 
-// Folder is below the table's location, which is all that engines get access to.
-func Folder(id topic.ID) string { return snapshot.Folder(id) + "live/" }
+// folder is below the table's location, which is all that engines get access to.
+func folder(id topic.ID) string { return snapshot.Folder(id) + "live/" }
 
 // contents is what an answer says.
 type contents struct {
-	union      bool // or else a table that has had no commit
-	uuid       uuid.UUID
-	layout     tablefile.Layout
-	base       snapshot.State
-	manifests  []iceberg.Manifest // base's
-	tail       []iceberg.DataFile
-	ranges     iceberg.Ranges   // of both, if they have holes
-	backfill   iceberg.Backfill // of both
-	prefetched bool             // the tail is on its way to this broker
+	union     bool // or else a table that has had no commit
+	uuid      uuid.UUID
+	layout    tablefile.Layout
+	base      snapshot.State
+	manifests []iceberg.Manifest // base's
+	tail      []iceberg.DataFile
+	ranges    iceberg.Ranges   // of both, if they have holes
+	backfill  iceberg.Backfill // of both
 }
 
 func (c *contents) equal(other *contents) bool {
@@ -81,17 +80,14 @@ func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c content
 	// A union read without rows has a snapshot too. Otherwise DuckDB would take the table to have
 	// always been empty, and Spark would keep it in its cache without ever asking for a plan.
 	if c.union {
-		metadata.Snapshots = []iceberg.Snapshot{c.snapshot(bucket, schema, snapshotID, Folder(m.ID)+name, metadata.UpdatedMs, uploads)}
+		metadata.Snapshots = []iceberg.Snapshot{c.snapshot(bucket, schema, snapshotID, folder(m.ID)+name, metadata.UpdatedMs, uploads)}
 	}
 	object := metadataObject(m.ID, name)
-	next.Table = Table{Location: bucket.URL(object), Metadata: metadata.Encode(), Linkable: c.prefetched || l.linkable(c.tail)}
+	next.Table = Table{bucket.URL(object), metadata.Encode()}
 	uploads[object] = next.Metadata
 
 	group, ctx := errgroup.WithContext(ctx)
 	for object, data := range uploads {
-		if next.Linkable {
-			l.recent.add(object, data)
-		}
 		group.Go(func() error { return l.cfg.Store.Put(ctx, object, data) })
 	}
 	if err := group.Wait(); err != nil {
@@ -104,7 +100,7 @@ func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c content
 // snapshot adds to uploads the manifest of the tail, and a list of it with the
 // committed manifests.
 func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, id int64, stem string, dateMs int64, uploads map[string][]byte) iceberg.Snapshot {
-	list, manifests := stem+"-"+listName, c.manifests
+	list, manifests := stem+"-list.avro", c.manifests
 	s := iceberg.Snapshot{
 		ID: id, Sequence: c.base.Sequence + 1, TimeMs: dateMs, SchemaID: schema.ID, ListURL: bucket.URL(list),
 		Summary: iceberg.Summary{Operation: iceberg.Append, BuiltMs: time.Now().UnixMilli()},
@@ -116,7 +112,7 @@ func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, id int
 	}
 	sum.Files, sum.Rows, sum.Bytes = c.base.Files+sum.AddedFiles, c.base.Rows+sum.AddedRows, c.base.Bytes+sum.AddedBytes
 	if len(entries) > 0 {
-		data, tail := bucket.EncodeManifest(iceberg.Manifest{Object: stem + "-" + tailName, SnapshotID: s.ID, Sequence: s.Sequence}, schema, entries)
+		data, tail := bucket.EncodeManifest(iceberg.Manifest{Object: stem + "-tail.avro", SnapshotID: s.ID, Sequence: s.Sequence}, schema, entries)
 		uploads[tail.Object], manifests = data, append([]iceberg.Manifest{tail}, manifests...)
 	}
 	s.NoteSpecs(nil, manifests)

@@ -28,7 +28,7 @@ const (
 )
 
 // ErrStale means that a snapshot of a union read was loaded too long ago to pass for the present.
-var ErrStale = errors.New("this snapshot of live or latest was loaded over a minute ago, and may lack newer events; load the table again. " +
+var ErrStale = errors.New("this snapshot of live was loaded over a minute ago, and may lack newer events; load the table again. " +
 	"Spark does so if its catalog has cache-enabled=false")
 
 func newSnapshotID(g cluster.Generation) int64 {
@@ -46,7 +46,7 @@ func generationOf(snapshotID int64, near cluster.Generation) cluster.Generation 
 
 // metadataObject takes a name of cluster.NameOf.
 func metadataObject(id topic.ID, name string) string {
-	return Folder(id) + iceberg.MetadataName(0, name)
+	return folder(id) + iceberg.MetadataName(0, name)
 }
 
 // Recall returns an answer that Union gave lately, on any broker. It fails with ErrStale for an older one.

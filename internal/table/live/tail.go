@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/txn"
 )
 
 const (
@@ -34,8 +33,6 @@ const (
 type tail struct {
 	*moment
 	proposed []*index.Proposal
-	// confirmed is how far the ledger was. The answer has the transactions that had committed by then, and so all their events.
-	confirmed txn.Position
 	// backlogs is what lies beyond those, in the order of the lanes that have any.
 	backlogs []lane.Backlog
 }
@@ -52,9 +49,7 @@ func (l *Loader) survey(ctx context.Context, m *moment) (*tail, error) {
 		return nil, fmt.Errorf("topic %s: %w", m.topic.Name, err)
 	}
 	backlogs = slices.DeleteFunc(backlogs, func(b lane.Backlog) bool { return b.Offsets() == 0 })
-	// If the page is damaged, only a tail that has transactions fails.
-	confirmed, _ := txn.ConfirmedIn(m.ledger)
-	return &tail{moment: m, confirmed: confirmed, proposed: frontier.Pending, backlogs: backlogs}, nil
+	return &tail{moment: m, proposed: frontier.Pending, backlogs: backlogs}, nil
 }
 
 // whole returns a backlog as a span.
@@ -73,7 +68,7 @@ func (t *tail) usable(pieces []*piece) []*piece {
 	return slices.DeleteFunc(pieces, func(p *piece) bool {
 		overtaken := slices.ContainsFunc(p.Spans, func(s span) bool { return s.Begin < owed[s.Lane].Begin || s.End > owed[s.Lane].End })
 		const tinyBytes = 256 << 10
-		return overtaken || !p.holdsAt(t.confirmed) || p.generation() < t.fence.Horizon || tooMany && p.storedBytes() < tinyBytes
+		return overtaken || p.generation() < t.fence.Horizon || tooMany && p.storedBytes() < tinyBytes
 	})
 }
 
@@ -120,24 +115,16 @@ func (t *tail) gaps(pieces []*piece) (gaps []gap, _ error) {
 	return gaps, nil
 }
 
-func sizeOf(gaps []gap) (bytes, entries int64) {
-	for _, g := range gaps {
-		bytes += g.bytes
-		entries += g.entries
-	}
-	return bytes, entries
-}
-
-func isSmall(bytes, entries int64) bool {
-	return bytes <= defaultPartBytes && entries <= maxSmallEntries
-}
-
 // cutParts divides gaps into about so many parts, but none far below minBytes or
 // above maxPartBytes. It sets only their spans, sizes and bounds.
 //
 // It cuts a band across time, as fold does, so that one request reads many lanes' blocks.
 func cutParts(gaps []gap, wanted int, minBytes int64) (parts []*part) {
-	bytes, entries := sizeOf(gaps)
+	var bytes, entries int64
+	for _, g := range gaps {
+		bytes += g.bytes
+		entries += g.entries
+	}
 	partBytes := max(minBytes, min(bytes/int64(wanted), maxPartBytes))
 
 	// A file cannot have two gaps of one lane, so those of each rank are apart.
@@ -152,7 +139,7 @@ func cutParts(gaps []gap, wanted int, minBytes int64) (parts []*part) {
 		}
 	}
 	for _, p := range parts {
-		p.Small = isSmall(bytes, entries)
+		p.Small = bytes <= defaultPartBytes && entries <= maxSmallEntries
 		p.MaxExcess = min(maxExcess/int64(len(parts))+p.bytes+1, maxExcess)
 	}
 	return parts

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/table/fold"
@@ -30,7 +29,6 @@ type union struct {
 	last      answer
 	held      *holding // counts all of those
 
-	uploads uploads // of the load that is under way
 	callers callers
 }
 
@@ -43,20 +41,9 @@ func (u *union) load(ctx context.Context) (Table, error) {
 	if err != nil {
 		return Table{}, err
 	}
-	u.uploads = uploads{ctx: ctx}
-	built := u.build(ctx, m)
-	uploaded := u.awaitUploads()
-	if err := cmp.Or(built, uploaded); err != nil {
-		return Table{}, err
-	}
-	return u.last.Table, u.confirm(ctx, m)
-}
-
-// build makes u.last the answer for a moment.
-func (u *union) build(ctx context.Context, m *moment) error {
 	t, err := u.survey(ctx, m)
 	if err != nil {
-		return err
+		return Table{}, err
 	}
 	u.pieces = t.usable(u.pieces)
 	// Engines tell tables apart by their UUID, and expect it never to change.
@@ -77,30 +64,30 @@ func (u *union) build(ctx context.Context, m *moment) error {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return Table{}, err
 	}
 	u.list = c.base.List
 	u.manifests = manifests
 	c.manifests = manifests
 
 	if c.layout, err = u.renewPieces(ctx, t, grower.Layout()); err != nil {
-		return err
+		return Table{}, err
 	}
 	c.tail = u.files(t)
 	if c.ranges, err = u.rangesIfHoles(ctx, t); err != nil {
-		return err
+		return Table{}, err
 	}
 	c.backfill = u.backfill(ctx, t, c.layout)
-	return u.publish(ctx, &u.last, m, c)
+	if err := u.publish(ctx, &u.last, m, c); err != nil {
+		return Table{}, err
+	}
+	return u.last.Table, u.confirm(ctx, m)
 }
-
-// bytesPerTailFile is what an answer keeps for each.
-const bytesPerTailFile = 256
 
 // memory estimates what u keeps between loads.
 func (u *union) memory() int64 {
-	const perManifest = 256
-	bytes := int64(len(u.last.Metadata)*2 + perManifest*len(u.manifests) + bytesPerTailFile*len(u.last.contents.tail))
+	const perManifest, perTailFile = 256, 256
+	bytes := int64(len(u.last.Metadata)*2 + perManifest*len(u.manifests) + perTailFile*len(u.last.contents.tail))
 	for _, p := range u.pieces {
 		bytes += p.memory()
 	}
@@ -121,15 +108,12 @@ func (u *union) cover(ctx context.Context, t *tail) error {
 		return ErrTooLarge
 	}
 	atOnce := min(partsPerHelper*len(u.helpers()), maxRunningParts)
-	nearby := u.foldsNearby(gaps)
 	identity := u.cfg.Cluster.Identity()
 
 	var mu sync.Mutex
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	parts := cutParts(gaps, atOnce, u.cfg.DelegateBytes)
-	pace := newPace(min(len(parts), atOnce))
-	for _, p := range parts {
+	for _, p := range cutParts(gaps, atOnce, u.cfg.DelegateBytes) {
 		if running.Err() != nil {
 			break
 		}
@@ -137,13 +121,9 @@ func (u *union) cover(ctx context.Context, t *tail) error {
 			p.Cluster = identity.ID
 			p.Epoch = identity.Epoch
 			p.Topic = u.id
-			p.Confirmed = t.confirmed
 			p.Generation = t.fence.Generation
 			p.User = u.callers.lightest(u.loads)
-			if nearby {
-				p.uploads = &u.uploads
-			}
-			r, err := u.delegate(running, p, pace)
+			r, err := u.delegate(running, p)
 			if err != nil {
 				return err
 			}
@@ -303,15 +283,10 @@ func (u *union) confirm(ctx context.Context, m *moment) error {
 	for _, p := range u.pieces {
 		oldest = min(oldest, p.generation())
 	}
-	return u.confirmFrom(ctx, oldest)
-}
-
-// confirmFrom fails if the horizon has passed the oldest object of an answer that the catalog does not name.
-func (l *Loader) confirmFrom(ctx context.Context, oldest cluster.Generation) error {
-	fence, err := l.cfg.Cluster.Fence(ctx)
+	fence, err := u.cfg.Cluster.Fence(ctx)
 	if err == nil && fence.Horizon > oldest {
 		// Or this node has missed generations, and names new objects as old ones.
-		return errors.Join(errOvertaken, l.cfg.Cluster.Sync(ctx))
+		return errors.Join(errOvertaken, u.cfg.Cluster.Sync(ctx))
 	}
 	return err
 }

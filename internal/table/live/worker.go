@@ -7,11 +7,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/fair"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -24,8 +22,6 @@ import (
 )
 
 const (
-	fileSuffix = ".parquet"
-
 	// pageEntries is how many entries of each lane a part holds at once.
 	pageEntries = 256
 	// pageBytes is what a band's page takes in memory.
@@ -49,20 +45,14 @@ func newQueues(cfg *Config, checker *readback.Checker) (small, large queue) {
 	cores := runtime.GOMAXPROCS(0)
 	newQueue := func(memoryBytes int64, cores, slots int) queue {
 		return queue{
-			slots: fair.NewSlots(min(max(slots, minSlots), maxSlots), maxWaitingParts),
-			encoder: fold.NewEncoder(fold.EncoderConfig{
-				Store: cfg.Store, CachedBlock: cfg.CachedBlock, MemoryBytes: memoryBytes, Cores: max(cores, 1), Checker: checker,
-			}),
+			slots:   fair.NewSlots(min(max(slots, minSlots), maxSlots), maxWaitingParts),
+			encoder: fold.NewEncoder(fold.EncoderConfig{Store: cfg.Store, MemoryBytes: memoryBytes, Cores: max(cores, 1), Checker: checker}),
 		}
 	}
 	pages := int(cfg.MemoryBytes / pagesShare / pageBytes)
 	// A small part has few entries, and spends nearly all of its time waiting for the store.
-	small = newQueue(cfg.MemoryBytes/smallShare-cfg.MemoryBytes/recentShare, cores/4, 2*pages)
-	return small, newQueue(cfg.MemoryBytes/largeShare, cores/2, pages)
+	return newQueue(cfg.MemoryBytes/smallShare, cores/4, 2*pages), newQueue(cfg.MemoryBytes/largeShare, cores/2, pages)
 }
-
-// HelpPath is where a broker's HTTP port has Loader.Help.
-const HelpPath = "/brokers/v1/live-parts"
 
 // Help folds a part of another broker's union read, and returns the reply. Both are opaque.
 func (l *Loader) Help(ctx context.Context, request []byte) ([]byte, error) {
@@ -105,11 +95,6 @@ func (l *Loader) foldPart(ctx context.Context, p *part) (*result, error) {
 	grower := sync.OnceValues(func() (*fold.Grower, error) { return l.currentLayout(ctx, t) })
 	r := new(result)
 	for rest := slices.Clone(p.Spans); len(rest) > 0; {
-		if !p.Small {
-			if err := l.giveWay(ctx); err != nil {
-				return nil, err
-			}
-		}
 		job := fold.Job{Topic: p.Topic, MaxExcess: p.MaxExcess}
 		var reading errgroup.Group
 		reading.Go(func() (err error) {
@@ -126,7 +111,7 @@ func (l *Loader) foldPart(ctx context.Context, p *part) (*result, error) {
 		if len(job.Sources) == 0 {
 			continue
 		}
-		folded, err := l.foldCommitted(ctx, p, job)
+		folded, err := l.foldPage(ctx, p.Small, job)
 		if errors.Is(err, fold.ErrCostly) {
 			return &result{Costly: true}, nil
 		} else if err != nil {
@@ -135,18 +120,6 @@ func (l *Loader) foldPart(ctx context.Context, p *part) (*result, error) {
 		r.Pieces = append(r.Pieces, folded)
 	}
 	return r, nil
-}
-
-// giveWay returns once the stream can spare the processors. Tables lag when those are short, so tails
-// grow, and to fold them for every query would take ever more from the compactors and the stream.
-func (l *Loader) giveWay(ctx context.Context) error {
-	const lookEvery = 250 * time.Millisecond
-	for l.cfg.Overloaded != nil && l.cfg.Overloaded() {
-		if err := backoff.Sleep(ctx, lookEvery); err != nil {
-			return fmt.Errorf("the broker is short of CPU, and its producers come first: %w", err)
-		}
-	}
-	return nil
 }
 
 // sharesOf catches up with the broker that made a part, and returns its topic's shares.
@@ -224,7 +197,7 @@ func (l *Loader) readPage(ctx context.Context, shares map[lane.ID]topic.Share, s
 }
 
 // foldPage turns a job's entries into uploaded files.
-func (l *Loader) foldPage(ctx context.Context, of *part, job fold.Job) (*piece, error) {
+func (l *Loader) foldPage(ctx context.Context, small bool, job fold.Job) (*piece, error) {
 	var spans []span
 	var blockBytes int64
 	for _, s := range job.Sources {
@@ -238,36 +211,32 @@ func (l *Loader) foldPage(ctx context.Context, of *part, job fold.Job) (*piece, 
 			}
 		}
 	}
-	if of.Small && blockBytes <= 2*defaultPartBytes { // or its size was guessed wrong
+	if small && blockBytes <= 2*defaultPartBytes { // or its size was guessed wrong
 		brief := job
 		brief.MaxExcess = min(job.MaxExcess, maxSmallExcess)
-		if p, err := l.encodePage(ctx, l.small.encoder, brief, spans, of.uploads); !errors.Is(err, fold.ErrCostly) {
+		if p, err := l.encodePage(ctx, l.small.encoder, brief, spans); !errors.Is(err, fold.ErrCostly) {
 			return p, err
 		}
 		// It is small only in bytes. Any file that it has uploaded is left to the sweep.
 	}
-	return l.encodePage(ctx, l.large.encoder, job, spans, nil)
+	return l.encodePage(ctx, l.large.encoder, job, spans)
 }
 
-// encodePage folds a job whose entries cover spans. It waits for its uploads unless it is given others to add them to.
-func (l *Loader) encodePage(ctx context.Context, encoder *fold.Encoder, job fold.Job, spans []span, later *uploads) (*piece, error) {
-	p := &piece{Spans: spans, uploading: later != nil}
+// encodePage folds a job whose entries cover spans.
+func (l *Loader) encodePage(ctx context.Context, encoder *fold.Encoder, job fold.Job, spans []span) (*piece, error) {
+	p := &piece{Spans: spans}
 	var owed int64
 	for _, s := range spans {
 		owed += s.End - s.Begin
 	}
 
-	reading := ctx
-	if later != nil {
-		reading = objstore.Urgent(ctx) // its GETs are few and small, and the slowest counts
-	}
 	var mu sync.Mutex
-	err := encoder.Fold(reading, job, func(data []byte, info tablefile.Info) error {
-		f := file{Object: Folder(job.Topic) + l.cfg.Cluster.NewName() + fileSuffix, Info: info}
+	err := encoder.Fold(ctx, job, func(data []byte, info tablefile.Info) error {
+		f := file{Object: folder(job.Topic) + l.cfg.Cluster.NewName() + ".parquet", Info: info}
 		f.Info.Runs = nil
 		hasObject := f.proposal().HasObject()
 		if hasObject {
-			if err := l.upload(ctx, f, data, later); err != nil {
+			if err := l.checker.PutCopy(ctx, f.Object, data, info); err != nil {
 				return err
 			}
 		}
@@ -288,15 +257,4 @@ func (l *Loader) encodePage(ctx context.Context, encoder *fold.Encoder, job fold
 		err = fmt.Errorf("%w: they lack %d offsets of their entries", errInconsistent, owed)
 	}
 	return p, err
-}
-
-// upload stores a file of a tail. Given uploads that its load waits for, it only begins to.
-func (l *Loader) upload(ctx context.Context, f file, data []byte, later *uploads) error {
-	put := func(ctx context.Context) error { return l.checker.PutCopy(ctx, f.Object, data, f.Info) }
-	if later == nil || len(data) > maxRecentBytes {
-		return put(ctx)
-	}
-	l.recent.add(f.Object, data)
-	later.start(put)
-	return nil
 }

@@ -118,16 +118,7 @@ func (m *Merger) compact(ctx context.Context, t *topic.Topic, c *chain, root *in
 	}
 	policy := m.policyOf(t)
 	wait := min(policy.Wait, max(minCompactionWait, m.tablesPace()))
-	cleaning := clean.Policy{Config: t.Config, Wait: wait, Now: m.Now(), Past: m.Past()}
-	if cleaning.DropsTombstones(files) {
-		// A repair may take rows from the objects that a restore has kept. Only tombstones tell it which were deleted since.
-		kept, err := m.Cluster.Kept(ctx)
-		if err != nil {
-			return free, true, err
-		}
-		cleaning.KeepTombstones = kept != 0
-	}
-	pass, pending := cleaning.Plan(files)
+	pass, pending := clean.Policy{Config: t.Config, Wait: wait, Now: m.Now(), Past: m.Past()}.Plan(files)
 	if pass == nil || time.Now().Before(round.nextAt) {
 		return free, pending, nil
 	}
@@ -172,7 +163,7 @@ func (c *compaction) conclude(ctx context.Context, err error, failedBefore bool)
 	switch {
 	case err == nil:
 		c.compactions.passes.WithLabelValues("done").Inc()
-	case ctx.Err() != nil || c.Topics.Current().Lacks(c.topic.ID):
+	case ctx.Err() != nil || c.Topics.Current().Gone(c.topic.ID):
 	case errors.Is(err, errOvertaken):
 		c.compactions.passes.WithLabelValues("overtaken").Inc()
 	default:
@@ -268,17 +259,12 @@ func (c *compaction) begin(ctx context.Context, bytes int64) (yield func(context
 
 // awaitCommit returns the table once it has no proposal that replaces any of the pass's files.
 func (c *compaction) awaitCommit(ctx context.Context) (*index.Table, error) {
-	return c.awaitMerges(ctx, c.topic.ID, c.band, func(p *index.Proposal) bool { return p.IsMerge() && p.From < c.end() })
-}
-
-// awaitMerges returns a table once one of its bands has none of some proposals.
-func (m *Merger) awaitMerges(ctx context.Context, id topic.ID, band index.Band, awaited func(*index.Proposal) bool) (*index.Table, error) {
 	for waited := time.Duration(0); ; waited += commitPollEvery {
-		table, err := m.readBand(ctx, id, band)
+		table, err := c.readBand(ctx, c.topic.ID, c.band)
 		if err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(table.Proposals, awaited) {
+		if !slices.ContainsFunc(table.Proposals, func(p *index.Proposal) bool { return p.IsMerge() && p.From < c.end() }) {
 			return table, nil
 		}
 		if waited >= maxCommitWait {

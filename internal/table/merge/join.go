@@ -53,7 +53,7 @@ func (m *Merger) merge(ctx context.Context, t *topic.Topic, band index.Band, lay
 		weights += weight(f)
 		p.Replaces = append(p.Replaces, f.Object)
 	}
-	yielding := &yielder{merger: m, rests: size >= minRestingBytes}
+	yielding := &yielder{merger: m}
 	defer yielding.done()
 	release, err := m.reserve(ctx, weights+workingBytes(size), yielding.yield)
 	if err != nil {
@@ -61,7 +61,7 @@ func (m *Merger) merge(ctx context.Context, t *topic.Topic, band index.Band, lay
 	}
 	defer release()
 
-	data, info, err := m.join(ctx, layout, m.optionsOf(t), files, yielding.step)
+	data, info, err := m.join(ctx, layout, m.optionsOf(t), files, yielding.yield)
 	if err != nil {
 		m.checker.Report(err)
 		return err

@@ -18,7 +18,6 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -60,8 +59,6 @@ type Config struct {
 	BackfillBytesPerS, TrimBytesPerS int64
 	// Schemas returns a value that changes whenever a schema is registered. It may be nil.
 	Schemas func() any
-	// Erasures returns a topic's that are not over. It may be nil.
-	Erasures func(topic.ID) []erasure.Record
 
 	Owns     func(index.Band) bool                                              // the hint that says which bands to merge
 	Busy     func() bool                                                        // merges give way to folding while it holds
@@ -87,7 +84,6 @@ type Merger struct {
 	compactions                   *compactions
 
 	inputs, files, fileBytes, failures prometheus.Counter
-	erasedRows                         prometheus.Counter
 	rewrites, rewrittenBytes           *prometheus.CounterVec
 }
 
@@ -109,7 +105,6 @@ func New(cfg Config) *Merger {
 		fileBytes: counter("file_bytes_total", "Size of the merged files that were proposed."),
 		failures:  counter("failures_total", "Times that a chain could not be merged or rewritten."),
 
-		erasedRows:      counter("erased_events_total", "Erased events that were left out of proposed files."),
 		maxDecodedBytes: maxDecodedBytes,
 		compactions:     newCompactions(cfg),
 		backfilling:     backfilling,
@@ -146,7 +141,6 @@ type basis struct {
 	root, layout catalog.Revision
 	topic        *topic.Topic
 	schemas      any
-	erasures     int64
 }
 
 // A plan is one pass's work on a chain. No file is in it twice, so nothing that
@@ -282,7 +276,6 @@ func (m *Merger) changed(ctx context.Context, set *topic.Set, chains map[chainID
 		b := shared
 		b.root, b.layout = view.First(2*i).Revision, view.First(2*i+1).Revision
 		b.topic = set.ByID(id.topic)
-		_, b.erasures = m.erasuresOf(id.topic)
 		if c := chains[id]; b.root != 0 && !c.busy.Load() && c.idleAt != b {
 			due = append(due, c)
 			bases = append(bases, b)
@@ -305,10 +298,9 @@ func (m *Merger) report(ctx context.Context, c *chain, err error) {
 func (m *Merger) tend(ctx context.Context, c *chain, b basis) error {
 	t := b.topic
 	c.compaction.reap(m.passEvery())
-	eraseErr := m.erase(ctx, t, c)
 	table, err := m.readBand(ctx, t.ID, c.band)
 	if err != nil || slices.ContainsFunc(table.Proposals, (*index.Proposal).IsMerge) {
-		return errors.Join(err, eraseErr)
+		return err
 	}
 	cutBefore := c.cutMs
 	cutPending, cutErr := m.cut(ctx, t, c, table.Root)
@@ -318,7 +310,7 @@ func (m *Merger) tend(ctx context.Context, c *chain, b basis) error {
 	}
 	layout := grower.Layout()
 	p, planErr := m.plan(ctx, t, c, table.Root, layout)
-	planErr = errors.Join(planErr, cutErr, eraseErr)
+	planErr = errors.Join(planErr, cutErr)
 	if c.cutMs != cutBefore {
 		c.trim.nextAt = time.Time{} // those rows are late already, so the next pass begins a round
 	}
@@ -359,7 +351,7 @@ func (m *Merger) whileExists(ctx context.Context, id topic.ID) (_ context.Contex
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		for backoff.Sleep(ctx, time.Second) == nil {
-			if m.Topics.Current().Lacks(id) {
+			if m.Topics.Current().Gone(id) {
 				cancel()
 			}
 		}

@@ -12,25 +12,15 @@ const (
 	// to go on regardless. That is two rounds, which is enough for a short burst.
 	maxYield  = 5 * time.Second
 	yieldStep = 250 * time.Millisecond
-	// restRatio leaves a merge an eighth of a core while folding is late. At the peak it would take a whole one.
-	restRatio = 7
-	// maxStepWork is about the longest that a step computes. The rest of a longer one was a pause.
-	maxStepWork = time.Second
-	// A merge of less than minRestingBytes never rests. It removes the most files for the least work.
-	minRestingBytes = 32 << 20
 )
 
 // A yielder makes one merge give way to folding, but not for ever. A compactor can
 // stay behind for hours, and unmerged files slow every query and commit meanwhile.
-// So merges that have waited for maxYield go on, one at a time and slowly.
+// So merges that have waited for maxYield go on, one at a time.
 type yielder struct {
 	merger  *Merger
 	waited  time.Duration
 	overdue bool // it holds merger.overdue
-
-	rests   bool
-	stepped time.Time     // when step last returned
-	owed    time.Duration // of rest
 }
 
 // yield returns when the merge may take its next step.
@@ -51,26 +41,6 @@ func (y *yielder) yield(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// step is yield for a merge that only computes between two calls.
-func (y *yielder) step(ctx context.Context) error {
-	if y.rests && y.overdue && !y.stepped.IsZero() {
-		y.owed += restRatio * min(time.Since(y.stepped), maxStepWork)
-	}
-	for ; y.owed >= yieldStep; y.owed -= yieldStep {
-		if !y.merger.Busy() {
-			y.owed = 0
-			break
-		}
-		y.done()
-		if err := backoff.Sleep(ctx, yieldStep); err != nil {
-			return err
-		}
-	}
-	err := y.yield(ctx)
-	y.stepped = time.Now()
-	return err
-}
-
 // awaitTurn waits for one step to become the merge that goes on.
 func (y *yielder) awaitTurn(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, yieldStep)
@@ -82,6 +52,5 @@ func (y *yielder) awaitTurn(ctx context.Context) bool {
 func (y *yielder) done() {
 	if y.overdue {
 		y.merger.overdue.Release(1)
-		y.overdue = false
 	}
 }

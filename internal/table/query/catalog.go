@@ -27,7 +27,6 @@ import (
 const (
 	live      = "live"
 	committed = "tables"
-	latest    = "latest"
 )
 
 const (
@@ -159,7 +158,10 @@ func (c *restCatalog) load(ctx context.Context, namespace, name string) (*table,
 	}, nil
 }
 
-func bucketOf(location string) string { return string(iceberg.BucketOf(location)) }
+func bucketOf(location string) string {
+	bucket, _, _ := strings.Cut(strings.TrimPrefix(location, "s3://"), "/")
+	return bucket
+}
 
 // files returns the files that t's scans need.
 func (c *restCatalog) files(ctx context.Context, t *table) ([]iceberg.DataFile, error) {
@@ -222,20 +224,15 @@ func (c *restCatalog) get(ctx context.Context, path string, reply any) error {
 	}
 }
 
-func (c *restCatalog) newRequest(ctx context.Context, path string) (*http.Request, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+path, nil)
-	if err == nil && c.authorization != "" {
-		request.Header.Set("Authorization", c.authorization)
-	}
-	return request, err
-}
-
 func (c *restCatalog) try(ctx context.Context, path string, reply any) (again bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := c.newRequest(ctx, "/v1/namespaces/"+path)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+"/v1/namespaces/"+path, nil)
 	if err != nil {
 		return false, err
+	}
+	if c.authorization != "" {
+		request.Header.Set("Authorization", c.authorization)
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {

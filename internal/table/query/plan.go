@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,8 +29,8 @@ var (
 	builtInLike = regexp.MustCompile(`^(pg|duckdb|sqlite|pragma)_`)
 	// fileLike matches a name that DuckDB would take for a file, after its schema, if any: "orders.json", or live.json.
 	fileLike = []*regexp.Regexp{
-		regexp.MustCompile(`(?i)(?:\b(` + committed + `|` + latest + `)"?\s*\.\s*)?"([\w.-]*\.` + fileSuffix + `(?:\.gz|\.zst)?)"`),
-		regexp.MustCompile(`(?i)[\s,(]"?(` + live + `|` + committed + `|` + latest + `)"?\s*\.\s*"?(` + fileSuffix + `)\b`),
+		regexp.MustCompile(`(?i)(?:\b(` + committed + `)"?\s*\.\s*)?"([\w.-]*\.` + fileSuffix + `(?:\.gz|\.zst)?)"`),
+		regexp.MustCompile(`(?i)[\s,(]"?(` + live + `|` + committed + `)"?\s*\.\s*"?(` + fileSuffix + `)\b`),
 	}
 )
 
@@ -190,20 +189,15 @@ func (e *Engine) beginAgain(ctx context.Context, tables []*table) error {
 // standIn adds a table that DuckDB has missed. It does not say in which namespace,
 // so the text gives a guess. After a wrong guess it misses the name again.
 func (e *Engine) standIn(ctx context.Context, tables []*table, name, statement string) ([]*table, error) {
-	var guesses []string
-	for _, namespace := range []string{committed, latest} {
-		if regexp.MustCompile(`(?i)\b` + namespace + `"?\s*\.\s*"?` + regexp.QuoteMeta(name) + `\b`).MatchString(statement) {
-			guesses = append(guesses, namespace)
-		}
+	namespaces := []string{live, committed}
+	if regexp.MustCompile(`(?i)\b` + committed + `"?\s*\.\s*"?` + regexp.QuoteMeta(name) + `\b`).MatchString(statement) {
+		slices.Reverse(namespaces)
 	}
-	for _, namespace := range append(guesses, live, committed, latest) {
+	for _, namespace := range namespaces {
 		if find(tables, namespace, name) != nil {
 			continue
 		}
 		t, err := e.catalog.load(ctx, namespace, name)
-		if errors.Is(err, errNoTable) && namespace == latest {
-			continue
-		}
 		if errors.Is(err, errNoTable) {
 			return nil, fmt.Errorf("there is no topic %q; SHOW TABLES lists them", name)
 		}
@@ -212,7 +206,7 @@ func (e *Engine) standIn(ctx context.Context, tables []*table, name, statement s
 		}
 		return append(tables, t), e.exec(ctx, t.standIn())
 	}
-	return nil, fmt.Errorf("topic %q is only in the schemas %s and %s, and in %s if it has table.latest=true", name, live, committed, latest)
+	return nil, fmt.Errorf("topic %q is only in the schemas %s and %s", name, live, committed)
 }
 
 // builtInViews returns the views of DuckDB's own that a statement names without a schema.
@@ -242,7 +236,11 @@ func (e *Engine) standInForUnmissed(ctx context.Context, statement string) (tabl
 	var candidates []candidate
 	for _, form := range fileLike {
 		for _, match := range form.FindAllStringSubmatch(statement, -1) {
-			candidates = append(candidates, candidate{cmp.Or(strings.ToLower(match[1]), live), match[2]})
+			c := candidate{live, match[2]}
+			if strings.EqualFold(match[1], committed) {
+				c.namespace = committed
+			}
+			candidates = append(candidates, c)
 		}
 	}
 	// A name that is computed could be any topic's.
@@ -265,18 +263,15 @@ func (e *Engine) standInForUnmissed(ctx context.Context, statement string) (tabl
 		return nil, nil
 	}
 
-	// After USE a bare name means another namespace's table, but in a view that was made before, it may not. So both are needed.
-	for _, namespace := range []string{committed, latest} {
-		var used bool
-		err = e.conn.QueryRowContext(ctx, "SELECT in_search_path('memory', "+literal(namespace)+")").Scan(&used)
-		if err != nil {
-			return nil, err
-		}
-		if !used {
-			continue
-		}
+	// After USE a bare name means the committed table, but in a view that was made before, it may not. So both are needed.
+	var usesCommitted bool
+	err = e.conn.QueryRowContext(ctx, "SELECT in_search_path('memory', "+literal(committed)+")").Scan(&usesCommitted)
+	if err != nil {
+		return nil, err
+	}
+	if usesCommitted {
 		for _, c := range slices.Clone(candidates) {
-			candidates = append(candidates, candidate{live, c.name}, candidate{namespace, c.name})
+			candidates = append(candidates, candidate{live, c.name}, candidate{committed, c.name})
 		}
 	}
 

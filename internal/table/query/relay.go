@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -144,7 +143,7 @@ func (r *relay) read(request *http.Request) ([]byte, error) {
 	store := r.stores[location]
 	r.mu.Unlock()
 	// The keys may be good for the whole bucket, and a store may fold a name's "..".
-	inTable := fs.ValidPath(name) && strings.HasPrefix(iceberg.BucketOf(location).URL(name), location+"/")
+	inTable := fs.ValidPath(name) && strings.HasPrefix("s3://"+bucketOf(location)+"/"+name, location+"/")
 	if store == nil || !inTable {
 		return nil, fmt.Errorf("%s belongs to no table that was loaded", name)
 	}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -21,8 +20,6 @@ type storeSettings struct {
 	SecretKey string `json:"s3.secret-access-key"`
 	Token     string `json:"s3.session-token"`
 	ExpiresMs int64  `json:"s3.session-token-expires-at-ms,string"`
-	// OtherEndpoint is objstore.EndpointSetting.
-	OtherEndpoint string `json:"tarn.store-endpoint"`
 }
 
 // A storeID has lasting keys, or else the location of the one table that its keys can read.
@@ -37,8 +34,8 @@ func (c *restCatalog) store(ctx context.Context, path, bucket, location string, 
 	if c.relay != nil {
 		return relayedStore{relay: c.relay, location: location}, nil
 	}
-	id := storeID{endpoint: cmp.Or(s.Endpoint, s.OtherEndpoint), region: s.Region, bucket: bucket}
-	cfg := objstore.S3Config{Endpoints: strings.Fields(id.endpoint), Bucket: bucket, Region: s.Region}
+	id := storeID{endpoint: s.Endpoint, region: s.Region, bucket: bucket}
+	cfg := objstore.S3Config{Endpoints: strings.Fields(s.Endpoint), Bucket: bucket, Region: s.Region}
 	if c.transport.DialTLSContext != nil {
 		cfg.DialTLS = c.dialStore
 	}
@@ -52,11 +49,10 @@ func (c *restCatalog) store(ctx context.Context, path, bucket, location string, 
 	if store, kept := c.stores.Get(id); kept {
 		return store, nil
 	}
-	s3, err := objstore.NewS3(ctx, cfg)
+	store, err := objstore.NewS3(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
-	store := tailStore{s3, c, tailTimeout}
 	c.stores.Add(id, store)
 	return store, nil
 }

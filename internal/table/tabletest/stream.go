@@ -83,9 +83,9 @@ func (w *World) appendBlock(data []byte, name string, id lane.ID, filled lane.Sl
 	for slot := range lane.Slot(lane.Slots) {
 		if filled.Has(slot) {
 			b := record.NewBuilder(block.Data, 0)
-			b.Add(w.record(name))
+			b.Add(&record.Record{Timestamp: 1, Value: append([]byte(cmp.Or(w.Value, name)), make([]byte, w.Padding)...), Headers: w.Headers})
 			block.Data = b.Finish()
-			offer.Batches = append(offer.Batches, lane.Batch{Producer: record.NoProducer, MaxTimestamp: cmp.Or(w.Timestamp, 1), Count: 1, Slot: slot})
+			offer.Batches = append(offer.Batches, lane.Batch{Producer: record.NoProducer, MaxTimestamp: 1, Count: 1, Slot: slot})
 		}
 		block.Ends = append(block.Ends, len(block.Data))
 	}
@@ -94,13 +94,6 @@ func (w *World) appendBlock(data []byte, name string, id lane.ID, filled lane.Sl
 	offer.Block = segment.Ref{Segment: name, Offset: int64(start), Length: int64(len(data) - start)}
 	offer.BlockBytes = len(block.Data)
 	return data, offer
-}
-
-func (w *World) record(segment string) *record.Record {
-	if w.Record != nil {
-		return w.Record()
-	}
-	return &record.Record{Timestamp: cmp.Or(w.Timestamp, 1), Value: append([]byte(cmp.Or(w.Value, segment)), make([]byte, w.Padding)...), Headers: w.Headers}
 }
 
 // claim gives an offer the next place in its band, and returns that encoded.

@@ -41,12 +41,8 @@ type World struct {
 	Padding int
 	// Value, if set, takes the place of that name.
 	Value string
-	// Timestamp, if set, is that of every event.
-	Timestamp int64
 	// Headers are those of every event.
 	Headers record.Headers
-	// Record, if set, makes each event in place of those three.
-	Record func() *record.Record
 	// FileLevel, if it is level.Oldest, makes Propose write files as the first release did.
 	FileLevel level.Level
 

@@ -1,4 +1,4 @@
-<!-- Only a list of what scripts/install-estate and ../speed_test.go copy. Nothing is built. -->
+<!-- Only a list of what scripts/install-estate copies. Nothing is built. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>tarn</groupId>
@@ -43,41 +43,6 @@
           <groupId>org.apache.kafka</groupId>
           <artifactId>kafka-streams</artifactId>
           <version>4.4.0</version>
-        </dependency>
-        <dependency>
-          <groupId>org.slf4j</groupId>
-          <artifactId>slf4j-simple</artifactId>
-          <version>1.7.36</version>
-        </dependency>
-      </dependencies>
-    </profile>
-    <profile>
-      <id>flink</id>
-      <dependencies>
-        <dependency>
-          <groupId>org.apache.flink</groupId>
-          <artifactId>flink-connector-kafka</artifactId>
-          <version>5.0.0-2.1</version>
-        </dependency>
-      </dependencies>
-    </profile>
-    <profile>
-      <id>flink-sink</id>
-      <dependencies>
-        <dependency>
-          <groupId>org.apache.flink</groupId>
-          <artifactId>flink-connector-kafka</artifactId>
-          <version>5.0.0-2.1</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.flink</groupId>
-          <artifactId>flink-clients</artifactId>
-          <version>2.1.1</version>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.flink</groupId>
-          <artifactId>flink-connector-base</artifactId>
-          <version>2.1.1</version>
         </dependency>
         <dependency>
           <groupId>org.slf4j</groupId>

@@ -40,14 +40,6 @@ const members = [
   ["Size", ifHeard(member => bytes(member.bytes)), ".number"],
 ];
 
-const limitedColumns = [
-  ["Client id", producer => producer.client_id, ".prose"],
-  ["User", producer => producer.user, ".prose"],
-  ["Host", producer => producer.host],
-  ["Limited by", producer => producer.setting],
-  ["What to change", producer => producer.advice, ".prose"],
-];
-
 function nodeCard(role, title, columns) {
   const state = h("span.end"), body = h(".stack.nodes"), listing = h(".scroll");
   let nodes = [], all = false;
@@ -91,9 +83,6 @@ export function clusterPage({ signal, session }) {
   }
   const state = h("span", { id: "verdict" }), source = h("span.end.dim.small"), problem = notice(), cards = plots.map(plot);
   const roles = [nodeCard("broker", "Brokers", workers("Events/s")), nodeCard("compactor", "Compactors", workers("Rows/s")), nodeCard("catalog", "Catalog", members)];
-  const producers = h(".scroll"), limited = card("Producers that their own settings hold back", [], producers);
-  limited.id = "limited";
-  limited.hidden = true;
   let shownAt = -Infinity;
   keep(signal, problem, 500, async () => {
     for await (const view of lines("cluster", signal, 6000)) {
@@ -106,14 +95,12 @@ export function clusterPage({ signal, session }) {
       put(state, h("span.pill." + hue, text));
       const lacking = view.nodes.some(node => node.health === "silent") ? "The plots lack the nodes that are not answering. " : "";
       source.textContent = `${lacking}Served by ${view.broker}`;
-      limited.hidden = !view.limited;
-      put(producers, table(limitedColumns, view.limited ?? []));
       for (const c of cards) c.draw(view);
       for (const c of roles) c.draw(nodes.filter(node => (node.kind ?? node.role) === c.role));
     }
   });
   return [
-    h(".row", h("h1", "Cluster"), state, source), problem, limited,
+    h(".row", h("h1", "Cluster"), state, source), problem,
     h(".thirds", cards.map(c => c.element), roles.map(c => c.element)),
   ];
 }

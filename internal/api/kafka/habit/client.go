@@ -24,9 +24,6 @@ const soleLeaderProduce = 6
 // kafkaGoFetch is the version with which kafka-go fetches. So does Sarama, if it is told to expect Kafka 2.1 or 2.2.
 const kafkaGoFetch = 10
 
-// kafkaGoAPIVersions is the only one that kafka-go sends.
-const kafkaGoAPIVersions = 0
-
 // A Client is what one connection has shown of its client so far. The zero value has shown nothing.
 type Client struct {
 	profile atomic.Pointer[Profile]
@@ -48,9 +45,6 @@ func (c *Client) Profile() *Profile {
 func (c *Client) NoticeAPIVersions(requestVersion int16, name, version string) {
 	p := profileOf(name, version)
 	p.mayBeKafkaJS = requestVersion == kafkaJSAPIVersions
-	if name == "" && requestVersion == kafkaGoAPIVersions {
-		p.ceiling = kafkaGoCeiling
-	}
 	c.profile.Store(&p)
 }
 

@@ -21,18 +21,12 @@ type Profile struct {
 	// ResendsAfterHangingUp: it then takes what was unanswered for not written, and sends it again
 	// even with retries=0. It does count the retry if the broker's address has changed instead.
 	ResendsAfterHangingUp bool
-	// AwaitsLostCoordinators: to send a transaction's offsets, it waits for a broker that is no longer
-	// listed, until another of its connections closes (librdkafka's issue 5511).
-	AwaitsLostCoordinators bool
-	// AbortsByRenewing: if its abort is refused with UNKNOWN_PRODUCER_ID, it sends InitProducerId instead, and tells
-	// its application nothing. It also doubles its wait at each reconnection, up to ten seconds.
-	AbortsByRenewing bool
 	// MetadataMinAge is how long it goes without asking for metadata again, whatever it is told.
 	// It holds a refused partition back meanwhile, and keeps a leader that has died.
 	MetadataMinAge time.Duration
 	// IgnoresMetadata: it may write through any broker on purpose.
 	IgnoresMetadata bool
-	// ConfusedByAliases: it must not be shown two ids for one address. But see Respell.
+	// ConfusedByAliases: it must not be shown two ids for one address.
 	ConfusedByAliases bool
 
 	// DropsRefusedEvents: it can drop events without an error if one of the brokers of
@@ -56,11 +50,12 @@ type Profile struct {
 	// OutlivesReplicas: it goes back to the leader when its preferred read replica fails. Another
 	// might stay with that for as long as it trusts the hint, which can be half an hour.
 	OutlivesReplicas bool
+	// HidesAuthorizationMessages: it drops the message of an authorization error, and blames the ACLs.
+	HidesAuthorizationMessages bool
 
 	mayBeKafkaJS bool // nothing has ruled it out
 	mayRestamp   bool // it may be KafkaJS or Sarama
 	isSarama     bool
-	ceiling      func(Sending) Ceiling // see CeilingOf
 }
 
 // LongestMetadataMinAge is franz-go's five seconds, with time for the reply.
@@ -81,7 +76,7 @@ var (
 	unannounced = &Profile{HangsUpOnUnlisted: true, MetadataMinAge: LongestMetadataMinAge, mayBeKafkaJS: true, mayRestamp: true}
 
 	// kafkaJS gives no name, so whoever else gives none is treated alike. See journal/kafkajs-lost-events.md.
-	kafkaJS = &Profile{ConfusedByAliases: true, DropsRefusedEvents: true, mayBeKafkaJS: true, mayRestamp: true, ceiling: kafkaJSCeiling}
+	kafkaJS = &Profile{ConfusedByAliases: true, DropsRefusedEvents: true, mayBeKafkaJS: true, mayRestamp: true}
 )
 
 // profileOf recognises a client by the name and version in its ApiVersions.
@@ -92,14 +87,13 @@ func profileOf(name, version string) Profile {
 	case franzGo:
 		p := *unannounced
 		p.OutlivesReplicas = atLeast(version, 1, 22, 5)
-		p.ceiling = franzGoCeiling
 		return p
 	case java:
-		return Profile{OutlivesReplicas: atLeast(version, 3, 4, 0), ResendsChanges: true, ceiling: javaCeiling}
+		return Profile{OutlivesReplicas: atLeast(version, 3, 4, 0), HidesAuthorizationMessages: true, ResendsChanges: true}
 	case sarama:
-		return Profile{mayRestamp: true, isSarama: true, ceiling: saramaCeiling}
+		return Profile{mayRestamp: true, isSarama: true}
 	case kafkaPython:
-		return Profile{ceiling: kafkaPythonCeiling}
+		return Profile{}
 	case tarnsTools:
 		return Profile{IgnoresMetadata: true}
 	}
@@ -107,13 +101,11 @@ func profileOf(name, version string) Profile {
 	// Applications can give librdkafka any name, so only those above rule it out. Up to 1.5.0 it never
 	// retries a storage error. Before 1.4 it gave no name, so a lower version is its binding's.
 	failsOnStorageErrors := librdkafkaSince(name, version, 1, 4) && !librdkafkaSince(name, version, 1, 6)
-	p := Profile{CountsOnlyStorageErrors: !failsOnStorageErrors, ceiling: librdkafkaCeiling}
-	p.AbortsByRenewing = librdkafkaSince(name, version, 2, 0)
+	p := Profile{CountsOnlyStorageErrors: !failsOnStorageErrors}
 	switch {
 	case librdkafkaSince(name, version, 2, 10):
 		p.HangsUpOnUnlisted = true
 		p.ResendsAfterHangingUp = true
-		p.AwaitsLostCoordinators = true
 		p.OnePartitionPerRequest = true
 		p.UnsequencedByDefault = true
 		p.RenumbersAtGap = true
@@ -121,7 +113,6 @@ func profileOf(name, version string) Profile {
 	case librdkafkaSince(name, version, 0, 0):
 		// It tells brokers apart by their address, and given two ids for one, renames it for ever.
 		p.ConfusedByAliases = true
-		p.OnePartitionPerRequest = true
 		p.RenumbersAtGap = true
 	}
 	return p

@@ -165,13 +165,7 @@ func (r *lateRouting) Sync(context.Context) error {
 	return nil
 }
 
-func (r *lateRouting) Left(lane.ID, time.Time) lane.SlotSet {
-	if r.known.Load() {
-		return ^lane.SlotSet(0)
-	}
-	return 0
-}
-
+func (r *lateRouting) Left(lane.ID, time.Time) bool   { return r.known.Load() }
 func (r *lateRouting) Lapsed(lane.ID, time.Time) bool { return false }
 
 // The producer follows its lane to another broker, while the first still has a batch of it.
