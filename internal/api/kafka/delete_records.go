@@ -3,6 +3,7 @@ package kafka
 // DeleteRecords, versions 0 to 2.
 //
 //   - The stream loses the events at once. The table follows, unless it has a retention of its own.
+//   - As in Kafka, a topic that is only compacted is refused.
 //   - Any broker answers for any partition. The request's timeout bears only on the wait for the transcript.
 //   - Other brokers may serve the deleted events for a few seconds more.
 

@@ -3,32 +3,50 @@ package kafka
 // DeleteTopics, versions 0 to 6.
 //
 //   - A topic's table goes with it.
+//   - As in Kafka, an entry is refused if it is repeated, or has both a name and an id.
 //   - The request's timeout bears only on the wait for the transcript: see awaitDurable.
 
 import (
 	"context"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
+var errNameOrID = refusal{kerr.InvalidRequest, "give either a topic's name or its id"}
+
 func (s *Server) deleteTopics(ctx context.Context, who *caller, req *kmsg.DeleteTopicsRequest) *kmsg.DeleteTopicsResponse {
+	var refs []topicRef
 	for _, name := range req.TopicNames { // before version 6
-		req.Topics = append(req.Topics, kmsg.DeleteTopicsRequestTopic{Topic: &name})
+		refs = append(refs, topicRef{name: name})
 	}
-	resp := kmsg.NewPtrDeleteTopicsResponse()
 	for _, asked := range req.Topics {
-		ref := topicRef{id: asked.TopicID, byID: true}
-		if asked.Topic != nil {
-			ref = topicRef{name: *asked.Topic}
+		refs = append(refs, topicRef{name: orEmpty(asked.Topic), id: asked.TopicID, byID: asked.Topic == nil})
+	}
+	times := tally(refs, func(ref topicRef) topicRef { return ref })
+
+	resp := kmsg.NewPtrDeleteTopicsResponse()
+	for _, ref := range distinct(refs) {
+		answer := kmsg.DeleteTopicsResponseTopic{TopicID: ref.id}
+		if !ref.byID {
+			answer.Topic = &ref.name
 		}
-		answer := kmsg.DeleteTopicsResponseTopic{Topic: asked.Topic, TopicID: asked.TopicID}
-		answer.ErrorCode, answer.ErrorMessage = explained(s.change(ctx, who.to(access.Delete), ref, func(ctx context.Context, t *topic.Topic) error {
-			answer.Topic, answer.TopicID = &t.Name, t.ID
-			return s.cfg.Topics.Delete(ctx, t.ID)
-		}))
+		var err error
+		switch hasID := ref.id != (topic.ID{}); {
+		case hasID != ref.byID:
+			err = errNameOrID
+		case times[ref] > 1:
+			err = errRepeated
+		default:
+			err = s.change(ctx, who.to(access.Delete), ref, func(ctx context.Context, t *topic.Topic) error {
+				answer.Topic, answer.TopicID = &t.Name, t.ID
+				return s.cfg.Topics.Delete(ctx, t.ID)
+			})
+		}
+		answer.ErrorCode, answer.ErrorMessage = explained(err)
 		resp.Topics = append(resp.Topics, answer)
 	}
 	return resp

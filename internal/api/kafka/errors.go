@@ -16,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/internal/table/expire"
 )
 
 const (
@@ -72,6 +73,7 @@ var errorKinds = []struct {
 	{topic.ErrInvalidConfig, kerr.InvalidConfig},
 
 	{limit.ErrExceeded, kerr.PolicyViolation},
+	{expire.ErrOnlyCompacted, kerr.PolicyViolation},
 	{access.ErrInvalid, kerr.InvalidRequest},
 	{access.ErrNotFound, kerr.ResourceNotFound},
 	{quota.ErrInvalid, kerr.InvalidRequest},
@@ -133,7 +135,7 @@ func readError(err error) error {
 	}
 	switch errorKind(err) {
 	case kerr.OffsetOutOfRange, kerr.UnknownTopicOrPartition, kerr.UnknownTopicID, kerr.UnsupportedVersion, kerr.TopicAuthorizationFailed,
-		kerr.InvalidRequest:
+		kerr.InvalidRequest, kerr.PolicyViolation:
 		return err
 	}
 	return refusal{kerr.NotLeaderForPartition, err.Error()}

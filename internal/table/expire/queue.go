@@ -2,6 +2,7 @@ package expire
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	restFactor = 2
 	maxRest    = time.Second
 )
+
+// ErrOnlyCompacted refuses DeleteRecords, as Kafka does. The start of such a topic has the only values of its oldest keys.
+var ErrOnlyCompacted = errors.New("the topic's cleanup.policy is compact without delete, so its events cannot be deleted by offset")
 
 // A Queue joins one broker's DeleteRecords for a topic. Each swaps the table's root
 // after an upload, so of those that run side by side all but one would lose.
@@ -43,7 +47,7 @@ func NewQueue(deleter Deleter) *Queue {
 	return &Queue{deleter: deleter, lines: map[topic.ID]*line{}}
 }
 
-// DeleteRecords is like the Deleter's. After an error the starts may still be raised.
+// DeleteRecords is like the Deleter's, but for ErrOnlyCompacted. After an error the starts may still be raised.
 func (q *Queue) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32]record.Offset) error {
 	l, g := q.join(id, starts)
 	select {
@@ -111,8 +115,12 @@ func (q *Queue) write(ctx context.Context, id topic.ID, l *line, g *group) error
 	}
 	q.mu.Unlock()
 
-	if _, err := q.deleter.DeleteRecords(ctx, id, g.starts); err != nil {
+	allowed, err := q.deleter.expireIf(ctx, id, g.starts, func(now topic.Config) bool { return now.Expires() || !now.Compacts() })
+	if err != nil {
 		return err
+	}
+	if !allowed {
+		return ErrOnlyCompacted
 	}
 	close(g.written)
 	return nil
