@@ -61,7 +61,7 @@ func (c *conn) fetchOffsetsAhead(r *request) bool {
 	if err != nil {
 		return false
 	}
-	r.offsets = c.server.offsetFetch(c.charging(r.who), r.who, req.(*kmsg.OffsetFetchRequest))
+	r.offsets = c.offsetFetch(r.who, req.(*kmsg.OffsetFetchRequest))
 
 	count := 0
 	for _, t := range r.offsets.Topics {

@@ -4,15 +4,17 @@ package kafka
 //
 // With no transactions, every offset is stable. Others than members read offsets, so
 // the member and epoch of version 9 are not checked. What is asked twice is
-// answered once.
+// answered once. Any broker answers, not only the coordinator.
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/stream/group"
@@ -29,14 +31,15 @@ func (c *conn) answerOffsetFetch(r *request, out *encoder) error {
 	if err != nil {
 		return err
 	}
-	return c.respond(r, c.server.offsetFetch(c.charging(r.who), r.who, req.(*kmsg.OffsetFetchRequest)), out)
+	return c.respond(r, c.offsetFetch(r.who, req.(*kmsg.OffsetFetchRequest)), out)
 }
 
-func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
+func (c *conn) offsetFetch(who *caller, req *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
+	ctx, s, client := c.charging(who), c.server, c.client.Profile()
 	resp := new(kmsg.OffsetFetchResponse)
 	if req.Version >= 8 {
 		resp.Groups = forGroups(s.groupHelpers, mergeGroups(req.Groups), func(g kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
-			return s.groupOffsets(ctx, who, g)
+			return s.groupOffsets(ctx, who, client, g)
 		})
 		return resp
 	}
@@ -48,7 +51,7 @@ func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetF
 	for _, t := range req.Topics {
 		asked.Topics = append(asked.Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: t.Topic, Partitions: t.Partitions})
 	}
-	found := s.groupOffsets(ctx, who, asked)
+	found := s.groupOffsets(ctx, who, client, asked)
 	resp.ErrorCode = found.ErrorCode
 	for _, t := range found.Topics {
 		out := kmsg.OffsetFetchResponseTopic{Topic: t.Topic}
@@ -77,7 +80,7 @@ func mergeGroups(asked []kmsg.OffsetFetchRequestGroup) (merged []kmsg.OffsetFetc
 }
 
 // groupOffsets answers for one group. Null topics ask for all.
-func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
+func (s *Server) groupOffsets(ctx context.Context, who *caller, client *habit.Profile, req kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
 	var partitions []group.Partition
 	for _, t := range req.Topics {
 		for _, p := range t.Partitions {
@@ -97,6 +100,10 @@ func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetF
 	}
 	if err == nil {
 		err = s.resolveLogStarts(ctx, offsets)
+	}
+	noCoordinator := errors.Is(err, kerr.NotCoordinator) || errors.Is(err, kerr.CoordinatorNotAvailable)
+	if noCoordinator && client.AsksForOffsetsAgainAfter != nil {
+		err = client.AsksForOffsetsAgainAfter
 	}
 	if err != nil {
 		offsets = nil

@@ -1,6 +1,8 @@
 package groupstore
 
 import (
+	"bytes"
+	"context"
 	"net/url"
 	"slices"
 
@@ -13,6 +15,43 @@ import (
 type Write struct {
 	catalog.Part
 	Bytes int
+
+	puts    []catalog.Item   // what Then sets
+	planned catalog.Revision // of the head that it replaces
+}
+
+func (w *Write) put(key string, value []byte) {
+	w.Then = append(w.Then, catalog.Put(key, value))
+	w.puts = append(w.puts, catalog.Item{Key: key, Value: value})
+	w.Bytes += len(value)
+}
+
+// Landed is for a write whose outcome was unknown, and whose conditions no longer hold. It returns the
+// revision at which w was applied, or catalog.ErrConflict if the group's last write is another.
+func (w Write) Landed(ctx context.Context, cat catalog.Reader) (catalog.Revision, error) {
+	if len(w.puts) == 0 {
+		return 0, catalog.ErrConflict
+	}
+	keys := make([]catalog.Range, len(w.puts))
+	for i, put := range w.puts {
+		keys[i] = catalog.Key(put.Key)
+	}
+	view, err := cat.Read(ctx, catalog.Latest, keys...)
+	if err != nil {
+		return 0, err
+	}
+	// A head names the process that wrote it, so no other broker's write looks the same.
+	revision := view.First(0).Revision
+	for i, put := range w.puts {
+		stored := view.First(i)
+		if stored.Revision != revision || !bytes.Equal(stored.Value, put.Value) {
+			return 0, catalog.ErrConflict
+		}
+	}
+	if revision <= w.planned {
+		return 0, catalog.ErrConflict // w would have rewritten the same head
+	}
+	return revision, nil
 }
 
 // MaxWriteOps bounds each list of a Write.
@@ -48,18 +87,19 @@ func (l *Group) Save(topics *topic.Set, nowMs int64, send Sender) (wrote bool, e
 		chunks := slices.Collect(slices.Chunk(packed, chunkBytes))
 		for i, chunk := range chunks {
 			last := i == len(chunks)-1
-			put := catalog.Put(chunkKey(l.name, head.Next), sealChunk(chunk, last))
-			if head.Next++; last {
-				final.Then, final.Bytes = append(final.Then, put), len(chunk)
-			} else if err := l.swap(l.Head, Write{catalog.Part{Then: []catalog.Op{put}}, len(chunk)}, send); err != nil {
+			key := chunkKey(l.name, head.Next)
+			head.Next++
+			if last {
+				final.put(key, sealChunk(chunk, last))
+				break
+			}
+			var early Write
+			early.put(key, sealChunk(chunk, last))
+			if err := l.swap(l.Head, early, send); err != nil {
 				return true, err // the head never named this chunk
 			}
 		}
 		l.count(weight{len(chunks), len(packed)})
-	}
-	if touched {
-		// An offset acknowledged for a topic's old id would never be seen again.
-		final.If = []catalog.Cond{topics.Guard()}
 	}
 	return true, l.swap(head, final, send)
 }
@@ -82,8 +122,7 @@ func (l *Group) swap(head Head, w Write, send Sender) (err error) {
 	if !l.Exists() {
 		w.If = append(w.If, catalog.Unchanged(tombstoneKey(l.name), l.tombstone))
 	}
-	value := headFormat.Marshal(head)
-	w.Then, w.Bytes = append(w.Then, catalog.Put(headKey(l.name), value)), w.Bytes+len(value)
+	w.put(headKey(l.name), headFormat.Marshal(head))
 	l.revision, err = send(l.guarded(w))
 	l.Head, l.claimed = head, false
 	return err
@@ -92,6 +131,7 @@ func (l *Group) swap(head Head, w Write, send Sender) (err error) {
 // guarded makes w depend on the head's being as l knows it.
 func (l *Group) guarded(w Write) Write {
 	w.If = append(w.If, catalog.Unchanged(headKey(l.name), l.revision))
+	w.planned = l.revision
 	w.Bytes += (len(w.If) + 2*len(w.Then)) * len(chunkKey(l.name, 0))
 	return w
 }

@@ -194,6 +194,24 @@ func (r *Roster) Resume(now time.Time) {
 	r.deadline = now.Add(r.rebalanceTimeout())
 }
 
+// Silences returns how long each member has gone unheard. One that waits for a reply is not silent.
+func (r *Roster) Silences(now time.Time) map[string]time.Duration {
+	silences := make(map[string]time.Duration, len(r.seats))
+	for id, s := range r.seats {
+		if !s.waiting() {
+			silences[id] = max(0, s.SessionTimeout-s.expires.Sub(now))
+		}
+	}
+	return silences
+}
+
+// CountSilences takes an earlier roster's Silences off the sessions that Resume has just started.
+func (r *Roster) CountSilences(silences map[string]time.Duration) {
+	for id, s := range r.seats {
+		s.expires = s.expires.Add(-silences[id])
+	}
+}
+
 func (s *seat) heard(now time.Time) { s.expires = now.Add(s.SessionTimeout) }
 
 func (s *seat) waiting() bool { return s.joining != 0 || s.syncing != 0 }

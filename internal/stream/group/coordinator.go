@@ -3,8 +3,11 @@
 // A broker keeps each group that it is asked about in memory, decides there,
 // and answers only once the catalog has taken the result by compare-and-swap.
 // If that fails or its outcome is unknown, the broker forgets the group and
-// refuses all who wait. It never tries the same request again, because by then
+// refuses all who wait. It never decides the same request again, because by then
 // the client may have gone elsewhere and committed something newer.
+//
+// A group is not disturbed by what does not concern it. Its writes depend on its own head
+// alone, reads of offsets outlive a failed write, and so does a member's silence.
 //
 // Errors are Kafka's. CoordinatorNotAvailable means that the request may still
 // take effect; every other one means that it did not.

@@ -40,6 +40,8 @@ type call struct {
 	// stale, if set, says whether run needs newer topics than these.
 	stale     func(*topic.Set) bool
 	heartbeat bool
+	// onlyReads says that run needs nothing but what is stored, so any broker can answer from the catalog.
+	onlyReads bool
 
 	ctx   context.Context
 	done  chan error
@@ -67,6 +69,9 @@ type group struct {
 	waiting   map[membership.Ticket]*call
 	tickets   membership.Ticket
 
+	// silences are how long each member had gone unheard when a failure dropped the group.
+	silences map[string]time.Duration
+
 	durability durability
 	seeks      seekRun
 
@@ -82,15 +87,15 @@ func newGroup(c *Coordinator, name string) *group {
 // run serves batches of calls until the group is idle or forgotten.
 func (g *group) run(ctx context.Context) {
 	for idle := false; ; {
-		batch, retired := g.c.dequeue(g, g.Group == nil || idle)
+		batch, retired := g.c.dequeue(g, g.knowsNothing() || idle)
 		if retired {
 			return
 		}
-		for more := true; more; more = len(batch) > 0 {
+		for more := g.Group != nil || len(batch) > 0; more; more = len(batch) > 0 {
 			batch = g.serve(ctx, batch)
 		}
 		idle = false
-		if g.Group == nil {
+		if g.knowsNothing() {
 			continue
 		}
 		timeout := keepFor
@@ -106,24 +111,27 @@ func (g *group) run(ctx context.Context) {
 		select {
 		case <-g.wake:
 		case <-ctx.Done():
+			idle = g.Group == nil
 		case <-time.After(timeout):
 			idle = g.due.IsZero()
 		}
 	}
 }
 
+func (g *group) knowsNothing() bool { return g.Group == nil && len(g.silences) == 0 }
+
 // serve decides a batch, stores the result, and only then answers. It returns
 // the calls that come after a deletion, which need the group read anew.
 func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	began := time.Now()
 	if err := g.prepare(ctx, batch); err != nil {
-		g.forget(batch, err)
+		g.fail(ctx, began, batch, err)
 		return nil
 	}
 	g.Claim(g.c.self)
 
 	now := time.Now()
-	if !g.due.IsZero() && now.Sub(g.due) > maxLateness {
+	if g.overslept(now) {
 		g.Roster.Resume(now)
 	}
 	var answered []*call
@@ -146,7 +154,7 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	}
 	wrote, err := g.store(ctx, len(answered)+len(replies) > 0 && g.confirmed.Before(needed))
 	if err != nil {
-		g.forget(answered, err)
+		g.fail(ctx, now, answered, err)
 		return rest
 	}
 	g.durability.noteStored(g.Revision())
@@ -167,6 +175,8 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	}
 	return rest
 }
+
+func (g *group) overslept(now time.Time) bool { return !g.due.IsZero() && now.Sub(g.due) > maxLateness }
 
 // prepare makes sure that the group is in memory, that it is this broker's to
 // serve, and that the topics are new enough for the batch.
@@ -196,15 +206,20 @@ func (g *group) prepare(ctx context.Context, batch []*call) error {
 	return nil
 }
 
-func (g *group) load(ctx context.Context) error {
+// read returns a group as the catalog has it now.
+func (c *Coordinator) read(ctx context.Context, name string) (*groupstore.Group, error) {
 	select {
-	case g.c.loading <- struct{}{}:
+	case c.loading <- struct{}{}:
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
+	defer func() { <-c.loading }()
+	return groupstore.Read(ctx, c.cfg.Catalog, name)
+}
+
+func (g *group) load(ctx context.Context) error {
 	began := time.Now()
-	l, err := groupstore.Read(ctx, g.c.cfg.Catalog, g.name)
-	<-g.c.loading
+	l, err := g.c.read(ctx, g.name)
 	if err != nil {
 		return err
 	}
@@ -215,10 +230,13 @@ func (g *group) load(ctx context.Context) error {
 	}
 	g.c.metrics.loads.Inc()
 	l.Roster.Resume(time.Now())
+	if l.Head.Owner == g.c.self { // or else another coordinator may have heard from them
+		l.Roster.CountSilences(g.silences)
+	}
+	g.silences = nil
 	g.Group = l
 	g.confirmed = began
 	g.durability = newDurability(l.Revision())
-	g.seeks = seekRun{}
 	g.allowed = l.Bytes()
 	g.user = cmp.Or(l.Head.Charge.User, g.c.census.userOf(g.name))
 	return g.c.cfg.Router.Sync(ctx) // after the group: see checkFresh
@@ -228,7 +246,11 @@ func (g *group) load(ctx context.Context) error {
 // catalog whether the group is still as it is in memory.
 func (g *group) store(ctx context.Context, check bool) (wrote bool, err error) {
 	began := time.Now()
-	send := func(w groupstore.Write) (catalog.Revision, error) { return g.c.send(ctx, g.lastClient, w) }
+	deliver := g.c.send
+	if g.Head.Seeks.Running {
+		deliver = g.c.insist
+	}
+	send := func(w groupstore.Write) (catalog.Revision, error) { return deliver(ctx, g.lastClient, w) }
 	if g.deleting {
 		return true, g.Delete(send)
 	}
@@ -243,6 +265,47 @@ func (g *group) store(ctx context.Context, check bool) (wrote bool, err error) {
 		g.confirmed = began
 	}
 	return wrote, err
+}
+
+// fail ends a batch that could not be decided or stored. Until listened, the members could have been heard.
+func (g *group) fail(ctx context.Context, listened time.Time, batch []*call, cause error) {
+	if errors.Is(cause, kerr.NotCoordinator) {
+		g.silences = nil
+	} else if g.Group != nil && !g.overslept(listened) {
+		g.silences = g.Roster.Silences(listened)
+	}
+	// Another wait for a silent catalog would only keep members from looking for a better coordinator.
+	catalogAnswers := ctx.Err() == nil && !errors.Is(cause, context.DeadlineExceeded)
+	var reads, others []*call
+	for _, k := range batch {
+		if k.onlyReads && catalogAnswers {
+			reads = append(reads, k)
+		} else {
+			others = append(others, k)
+		}
+	}
+	g.forget(others, cause)
+	if len(reads) > 0 {
+		g.c.answerFromCatalog(ctx, g.name, reads)
+	}
+}
+
+// answerFromCatalog serves calls that only read, without taking the group.
+func (c *Coordinator) answerFromCatalog(ctx context.Context, name string, reads []*call) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	stored, err := c.read(ctx, name)
+	if err == nil {
+		err = c.cfg.Topics.Sync(ctx)
+	}
+	passing := &group{Group: stored, c: c, name: name, topics: c.cfg.Topics.Current()}
+	for _, k := range reads {
+		if err != nil {
+			k.done <- kerr.CoordinatorNotAvailable
+		} else {
+			k.done <- k.run(passing, time.Now())
+		}
+	}
 }
 
 // forget drops what is in memory, and refuses batch and all who wait.
@@ -275,5 +338,6 @@ func (g *group) forget(batch []*call, cause error) {
 	g.Group = nil
 	g.topics = nil
 	g.due = time.Time{}
+	g.seeks = seekRun{}
 	g.deleting = false
 }

@@ -64,6 +64,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 	}
 	var errs []error
 	var seek bool
+	var decidedBy *topic.Set
 	k := &call{stale: unknown, run: func(g *group, now time.Time) error {
 		if err := g.admitCommit(now, &commit); err != nil {
 			return err
@@ -72,10 +73,18 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 			return errors.Join(kerr.InvalidCommitOffsetSize, err)
 		}
 		errs, seek = g.applyCommit(now, &commit)
+		decidedBy = g.topics
 		return nil
 	}}
 	if err := c.do(ctx, name, k); err != nil {
 		return nil, Receipt{}, err
+	}
+	// An offset that was stored for a deleted topic's id would never be seen again. See Coordinator.commit.
+	topics := c.cfg.Topics.Current()
+	for i, o := range commit.Offsets {
+		if errs[i] == nil && topics.ByID(decidedBy.ByName(o.Topic).ID) == nil {
+			errs[i] = kerr.UnknownTopicOrPartition
+		}
 	}
 	c.publish(name, commit.Offsets, errs)
 	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, deadline: commit.deadline()}, nil
@@ -159,9 +168,9 @@ func (g *group) mayCommit(now time.Time, who membership.Caller, offsets []Offset
 }
 
 // Fetch returns an offset for each partition: -1 where none is committed. It
-// sees every commit that was acknowledged before it was called.
+// sees every commit that was acknowledged before it was called. Any broker can answer it.
 func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Partition) ([]Offset, error) {
-	return ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) ([]Offset, error) {
+	return ask(ctx, c, name, call{stale: always, onlyReads: true}, func(g *group, _ time.Time) ([]Offset, error) {
 		offsets := make([]Offset, len(partitions))
 		for i, p := range partitions {
 			// "None" would send the consumer to the start or the end.
@@ -181,7 +190,7 @@ func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Parti
 
 // FetchAll is Fetch for all partitions that have an offset, in order.
 func (c *Coordinator) FetchAll(ctx context.Context, name string) ([]Offset, error) {
-	offsets, err := ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
+	offsets, err := ask(ctx, c, name, call{stale: always, onlyReads: true}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
 		for p, offset := range g.Offsets.All() {
 			if t := g.topics.ByID(p.Topic); t != nil {
 				offsets = append(offsets, Offset{Partition{t.Name, p.Index}, offset})

@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"time"
 
@@ -19,8 +20,14 @@ import (
 const (
 	minTxnGap      = 5 * time.Millisecond
 	bytesPerSecond = 4 << 20
-	maxTxnWrites   = catalog.MaxOps - groupstore.MaxWriteOps
+	maxTxnWrites   = catalog.MaxOps - groupstore.MaxWriteOps - 1 // one part asks about the topics
 	maxTxnBytes    = catalog.MaxBytes * 3 / 4
+)
+
+// The pauses before a write is sent again.
+const (
+	minResendPause = 20 * time.Millisecond
+	maxResendPause = 500 * time.Millisecond
 )
 
 // A pendingWrite is one group's write on its way to the catalog.
@@ -79,6 +86,24 @@ func (c *Coordinator) send(ctx context.Context, client limit.Client, w groupstor
 	return p.revision, p.err
 }
 
+// insist is send for a write whose failure its client would drop in silence. While the outcome is unknown
+// it sends the same compare-and-swap again. At most one of them applies, and none after any other write.
+func (c *Coordinator) insist(ctx context.Context, client limit.Client, w groupstore.Write) (catalog.Revision, error) {
+	ctx, cancel := context.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	revision, err := c.send(ctx, client, w)
+	unknown := errors.Is(err, catalog.ErrUnknown) || errors.Is(err, context.DeadlineExceeded)
+	pause := backoff.Backoff{Min: minResendPause, Max: maxResendPause}
+	for unknown && pause.Wait(ctx) == nil {
+		revision, err = c.send(ctx, client, w)
+		if errors.Is(err, catalog.ErrConflict) {
+			revision, err = w.Landed(ctx, c.cfg.Catalog)
+		}
+		unknown = err != nil && !errors.Is(err, catalog.ErrConflict)
+	}
+	return revision, err
+}
+
 // carry commits writes until ctx ends.
 func (c *Coordinator) carry(ctx context.Context) {
 	var next *pendingWrite // taken, but not yet in a transaction
@@ -106,13 +131,19 @@ func (c *Coordinator) carry(ctx context.Context) {
 	}
 }
 
+// commit sends one transaction. Once a write has succeeded, this broker knows of every topic that was deleted before it.
 func (c *Coordinator) commit(ctx context.Context, load []*pendingWrite) {
 	var txn catalog.Txn
 	for _, p := range load {
 		txn.Parts = append(txn.Parts, p.Part)
 	}
+	// The guard is a part of its own, so that a deletion fails no write.
+	txn.Parts = append(txn.Parts, catalog.Part{If: []catalog.Cond{c.cfg.Topics.Current().Guard()}})
 	result, err := c.cfg.Cluster.Commit(ctx, cluster.NoObjects, txn)
 	c.metrics.txns.Inc()
+	if err == nil && !result.Parts[len(load)].Applied {
+		err = c.learnOfDeletions(ctx)
+	}
 	for i, p := range load {
 		if p.revision, p.err = result.Revision, err; err == nil && !result.Parts[i].Applied {
 			p.err = catalog.ErrConflict
@@ -121,4 +152,13 @@ func (c *Coordinator) commit(ctx context.Context, load []*pendingWrite) {
 		c.metrics.bytes.Add(float64(p.Bytes))
 		close(p.done)
 	}
+}
+
+func (c *Coordinator) learnOfDeletions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	if err := c.cfg.Topics.Sync(ctx); err != nil {
+		return errors.Join(catalog.ErrUnknown, err)
+	}
+	return nil
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 )
 
 // A Profile is the habits of one kind of client. It never changes.
@@ -52,6 +54,9 @@ type Profile struct {
 	OutlivesReplicas bool
 	// HidesAuthorizationMessages: it drops the message of an authorization error, and blames the ACLs.
 	HidesAuthorizationMessages bool
+	// AsksForOffsetsAgainAfter, if set, is what to say when its OffsetFetch cannot be answered just now. After
+	// NOT_COORDINATOR or COORDINATOR_NOT_AVAILABLE it would keep its partitions, and never read them.
+	AsksForOffsetsAgainAfter error
 
 	mayBeKafkaJS bool // nothing has ruled it out
 	mayRestamp   bool // it may be KafkaJS or Sarama
@@ -101,7 +106,11 @@ func profileOf(name, version string) Profile {
 	// Applications can give librdkafka any name, so only those above rule it out. Up to 1.5.0 it never
 	// retries a storage error. Before 1.4 it gave no name, so a lower version is its binding's.
 	failsOnStorageErrors := librdkafkaSince(name, version, 1, 4) && !librdkafkaSince(name, version, 1, 6)
-	p := Profile{CountsOnlyStorageErrors: !failsOnStorageErrors}
+	p := Profile{CountsOnlyStorageErrors: !failsOnStorageErrors, AsksForOffsetsAgainAfter: kerr.CoordinatorLoadInProgress}
+	if librdkafkaSince(name, version, 1, 6) {
+		// Only this one also makes it look for another coordinator, but other libraries may not know it here.
+		p.AsksForOffsetsAgainAfter = kerr.KafkaStorageError
+	}
 	switch {
 	case librdkafkaSince(name, version, 2, 10):
 		p.HangsUpOnUnlisted = true
