@@ -1,10 +1,25 @@
 package avroschema
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 )
+
+// Two recursive schemas can meet in every pair of their types, each inside the one before.
+const (
+	// maxCompareDepth bounds the stack. A chain of the most types that a schema may have stays within it.
+	maxCompareDepth = 50_000
+	// maxCompareWork bounds the types, fields, symbols and aliases that one comparison looks at.
+	maxCompareWork = 1_000_000
+	// nameBytesPerWork makes a long name count as several.
+	nameBytesPerWork = 64
+	// maxPathSteps is how much of the way to a problem its message has.
+	maxPathSteps = 64
+)
+
+var errIntricate = errors.New("the schemas are too intricate to compare")
 
 // promotions has the kinds that can read each kind, beside its own.
 var promotions = map[string][]string{
@@ -21,20 +36,36 @@ var promotions = map[string][]string{
 // registry does: the digits are read the same. Another scale would make them another number.
 func (t *Type) CanRead(writer *Type) error {
 	c := comparison{seen: map[[2]*Type]bool{}, branches: map[*Type]map[string][]*Type{}}
-	return c.compare(t, writer)
+	err := c.compare(t, writer)
+	if c.work > maxCompareWork {
+		return errIntricate
+	}
+	return err
 }
 
 type comparison struct {
 	seen     map[[2]*Type]bool            // the pairs that agree, or are being compared
 	branches map[*Type]map[string][]*Type // see branchFor
 	path     []string
+	depth    int
+	work     int
+}
+
+// spend counts a look at each of some names, and reports whether the comparison may go on.
+func (c *comparison) spend(name string, more ...string) bool {
+	c.work += 1 + len(name)/nameBytesPerWork
+	for _, other := range more {
+		c.work += 1 + len(other)/nameBytesPerWork
+	}
+	return c.work <= maxCompareWork
 }
 
 func (c *comparison) problem(format string, args ...any) error {
 	if len(c.path) == 0 {
 		return fmt.Errorf(format, args...)
 	}
-	return fmt.Errorf("%s: %s", strings.Join(c.path, "."), fmt.Sprintf(format, args...))
+	path := c.path[max(0, len(c.path)-maxPathSteps):]
+	return fmt.Errorf("%s: %s", strings.Join(path, "."), fmt.Sprintf(format, args...))
 }
 
 func (c *comparison) compareAt(step string, reader, writer *Type) error {
@@ -46,10 +77,15 @@ func (c *comparison) compareAt(step string, reader, writer *Type) error {
 
 func (c *comparison) compare(reader, writer *Type) error {
 	reader, writer = reader.resolved(), writer.resolved()
+	if c.depth >= maxCompareDepth || !c.spend(writer.name, reader.aliases...) {
+		return errIntricate
+	}
 	if c.seen[[2]*Type{reader, writer}] {
 		return nil
 	}
 	c.seen[[2]*Type{reader, writer}] = true
+	c.depth++
+	defer func() { c.depth-- }()
 
 	switch {
 	case writer.kind == "union":
@@ -87,6 +123,9 @@ func (c *comparison) compareAlike(reader, writer *Type) error {
 	case reader.kind == "record":
 		return c.compareFields(reader, writer)
 	case reader.kind == "enum" && !reader.hasDefaultSymbol:
+		if !c.spend(reader.name, reader.symbols...) || !c.spend(writer.name, writer.symbols...) {
+			return errIntricate
+		}
 		known := map[string]bool{}
 		for _, symbol := range reader.symbols {
 			known[symbol] = true
@@ -103,9 +142,15 @@ func (c *comparison) compareAlike(reader, writer *Type) error {
 func (c *comparison) compareFields(reader, writer *Type) error {
 	written := map[string]*field{}
 	for _, f := range writer.fields {
+		if !c.spend(f.name) {
+			return errIntricate
+		}
 		written[f.name] = f
 	}
 	for _, f := range reader.fields {
+		if !c.spend(f.name, f.aliases...) {
+			return errIntricate
+		}
 		var source *field
 		for _, name := range append([]string{f.name}, f.aliases...) {
 			if source != nil && written[name] != nil && written[name] != source {
@@ -153,8 +198,13 @@ func (c *comparison) branchFor(union, writer *Type) *Type {
 		func(branch *Type) bool { return slices.Contains(branch.aliases, writer.name) },
 		func(branch *Type) bool { return branch.goesBy(writer.name) },
 	} {
-		if i := slices.IndexFunc(alike, matches); i >= 0 {
-			return alike[i]
+		for _, branch := range alike {
+			if !c.spend(branch.name, branch.aliases...) {
+				return nil // CanRead says why
+			}
+			if matches(branch) {
+				return branch
+			}
 		}
 	}
 	for _, kind := range promotions[writer.kind] {
