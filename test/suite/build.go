@@ -29,6 +29,13 @@ func output(ctx context.Context, command ...string) (string, error) {
 	return string(text), nil
 }
 
+// runGently is for a build, which would take every core from the tests that have begun.
+// It still comes before those that only compute.
+func runGently(ctx context.Context, command ...string) error {
+	_, err := output(ctx, append([]string{"nice", "-n", "10"}, command...)...)
+	return err
+}
+
 func listPackages(ctx context.Context) ([]testPackage, error) {
 	const format = `{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}} {{.TestImports}} {{.XTestImports}}{{end}}`
 	text, err := output(ctx, "go", "list", "-f", format, "./...")
@@ -55,12 +62,11 @@ func testBinary(dir, packageDir string) string {
 // buildPrograms builds what the tests on real processes start.
 func buildPrograms(ctx context.Context, dir string, race bool) error {
 	build := []string{"go", "build", lean, "-ldflags=-w", "-buildvcs=false", "-o", dir + "/"}
-	if _, err := output(ctx, append(build, "./cmd/tarn-sql")...); err != nil {
+	if err := runGently(ctx, append(build, "./cmd/tarn-sql")...); err != nil {
 		return err
 	}
 	// tarn-sql never has the race detector: its work is DuckDB's.
-	_, err := output(ctx, append(build, fmt.Sprint("-race=", race), "./cmd/tarn", "./cmd/tarn-lab")...)
-	return err
+	return runGently(ctx, append(build, fmt.Sprint("-race=", race), "./cmd/tarn", "./cmd/tarn-lab")...)
 }
 
 // buildTests builds the packages' test binaries with one command. `go test -c` refuses two packages
@@ -75,8 +81,7 @@ func buildTests(ctx context.Context, dir string, race bool, packages []testPacka
 	for _, p := range packages {
 		command = append(command, "./"+p.dir)
 	}
-	_, err = output(ctx, command...)
-	return err
+	return runGently(ctx, command...)
 }
 
 // keepBinary copies a test binary into a buildDir. It runs in the folder of the binary's package.
@@ -94,5 +99,6 @@ func keepBinary(dir, binary string) error {
 		return err
 	}
 	// -f replaces a binary that is still running.
-	return exec.Command("cp", "-f", binary, kept).Run()
+	_, err = output(context.Background(), "cp", "-f", binary, kept)
+	return err
 }

@@ -69,6 +69,7 @@ func (pl planner) job(p pass, pkg testPackage, title string, tests []string, ifN
 	return &job{
 		name: name, cost: pl.costs.or(name, ifNew), timed: !pkg.onlyComputes(),
 		dir:     filepath.Join(pl.root, pkg.dir),
+		binary:  command[0],
 		command: append(command, p.flags...),
 		env:     append(slices.Clone(p.env), fmt.Sprint("GOMAXPROCS=", min(pl.cores, maxThreads)), "TMPDIR="+pl.scratch, "TARN_TEST_BINARY="+filepath.Join(dir, "tarn")),
 	}

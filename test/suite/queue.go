@@ -25,6 +25,7 @@ type job struct {
 	timed     bool // it has deadlines on the real clock
 
 	dir     string
+	binary  string // the test binary that it runs, if any
 	command []string
 	env     []string
 }
@@ -78,6 +79,11 @@ func (q *queue) next() *job {
 
 func (q *queue) done(j *job) {
 	q.running = slices.DeleteFunc(q.running, func(other *job) bool { return other == j })
+}
+
+// needs reports whether a job that has not ended runs a test binary.
+func (q *queue) needs(binary string) bool {
+	return slices.ContainsFunc(slices.Concat(q.waiting, q.running), func(j *job) bool { return j.binary == binary })
 }
 
 func (q *queue) empty() bool { return len(q.waiting)+len(q.running) == 0 }

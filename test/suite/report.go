@@ -5,11 +5,28 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"time"
 )
 
 // failureBytes is how much of a failed job's log is printed, from its end.
 const failureBytes = 24 << 10
+
+// causeBytes is how much is printed on either side of the first sign of failure, if that comes earlier.
+const causeBytes = 4 << 10
+
+var signOfFailure = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE| *--- FAIL: )`)
+
+// excerpt is what is printed of a failed job's log. A dump of goroutines can be far longer than that.
+func excerpt(log []byte) []byte {
+	tail := max(0, len(log)-failureBytes)
+	sign := signOfFailure.FindIndex(log[:tail])
+	if sign == nil {
+		return log[tail:]
+	}
+	cause := log[max(0, sign[0]-causeBytes):min(sign[0]+causeBytes, tail)]
+	return slices.Concat(cause, []byte("\n[...]\n"), log[tail:])
+}
 
 // verdictLine is what `go test -v` prints for a test, but not for a subtest.
 var verdictLine = regexp.MustCompile(`(?m)^--- (PASS|FAIL|SKIP): (\S+) \(([\d.]+)s\)`)
@@ -45,7 +62,7 @@ func (rep *report) add(r result) {
 		rep.failed += max(counts["FAIL"], 1)
 		rep.failures = append(rep.failures, fmt.Sprintf("%s (%v): %s", r.job.name, r.err, r.logPath))
 		rep.line("FAIL", r)
-		fmt.Fprintf(rep.out, "%s\n", log[max(0, len(log)-failureBytes):])
+		fmt.Fprintf(rep.out, "%s\n", excerpt(log))
 	case counts["SKIP"] == 0 || counts["PASS"] > 0:
 		rep.line("ok", r)
 	}

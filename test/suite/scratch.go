@@ -18,7 +18,7 @@ func makeScratch() (string, error) {
 	var fs syscall.Statfs_t
 	if err := syscall.Statfs(memoryFolder, &fs); err == nil {
 		const noExec = 8 // ST_NOEXEC: some tests run programs from their folders
-		hasRoom := fs.Bavail*uint64(fs.Bsize) >= roomInMemory
+		hasRoom := freeBytes(&fs) >= roomInMemory
 		if hasRoom && fs.Flags&noExec == 0 {
 			parent = memoryFolder
 		}

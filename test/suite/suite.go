@@ -40,6 +40,13 @@ func runSuite(ctx context.Context, o options) error {
 	if err != nil {
 		return fmt.Errorf("run this in the repository's top folder: %w", err)
 	}
+	neededGB := uint64(fullRunGB)
+	if o.quick {
+		neededGB = quickRunGB
+	}
+	if err := errors.Join(removeBuilds(root), checkRoom(root, neededGB)); err != nil {
+		return err
+	}
 	packages, err := listPackages(ctx)
 	if err != nil {
 		return err
@@ -79,7 +86,7 @@ func runSuite(ctx context.Context, o options) error {
 		}
 		err = recorded.write(costsFile)
 	}
-	return errors.Join(rep.finish(), err, ctx.Err())
+	return errors.Join(rep.finish(), err, ctx.Err(), removeBuilds(root))
 }
 
 // prepare builds and installs everything at once, and sends each pass's jobs as soon as they can run.
@@ -96,8 +103,7 @@ func prepare(ctx context.Context, pl planner, packages []testPackage, stages cha
 		})
 	}
 	installTools := sync.OnceValue(func() error {
-		_, err := output(ctx, "make", "tools")
-		return err
+		return runGently(ctx, "make", "tools")
 	})
 
 	var all sync.WaitGroup
@@ -154,6 +160,7 @@ func planPass(ctx context.Context, pl planner, p pass, packages []testPackage, t
 // work runs the jobs of every stage, and returns when the last has ended.
 func work(ctx context.Context, q *queue, stages <-chan stage, logs string, rep *report) {
 	results := make(chan result)
+	used := map[string]bool{} // the binaries of jobs that have ended
 	for stages != nil || !q.empty() {
 		if ctx.Err() != nil {
 			q.waiting = nil
@@ -170,16 +177,24 @@ func work(ctx context.Context, q *queue, stages <-chan stage, logs string, rep *
 		select {
 		case r := <-results:
 			q.done(r.job)
+			used[r.job.binary] = true
 			if ctx.Err() == nil {
 				rep.add(r)
 			}
 		case s, more := <-stages:
 			if !more {
 				stages = nil
-				continue
+				break
 			}
 			rep.stage(s.name, s.err)
 			q.add(s.jobs)
+		}
+		// Until the last stage, another pass may yet bring jobs for any binary.
+		for binary := range used {
+			if stages == nil && !q.needs(binary) {
+				_ = os.Remove(binary) // removeBuilds reports what cannot go
+				delete(used, binary)
+			}
 		}
 	}
 }
