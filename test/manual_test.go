@@ -18,8 +18,9 @@ import (
 
 // The budgets keep the documents readable. To make room, move past runs and reasons to journal/.
 const (
-	readmeWords = 1_000
-	manualWords = 47_000 // all of docs/ but the generated pages
+	readmeWords     = 1_000  // before its generated list of known issues
+	manualWords     = 45_000 // all of docs/ but the generated pages and the known issues
+	knownIssueWords = 160    // each, so that no bug goes unlisted for lack of room
 )
 
 // manual returns the text of each page under docs/, by its path.
@@ -54,16 +55,22 @@ func countWords(text string) (words int) {
 }
 
 func TestReadmeAndManualKeepTheirBudgetsOfWords(t *testing.T) {
-	if words := countWords(readme(t)); words >= readmeWords {
+	written, _, _ := strings.Cut(readme(t), reference.KnownIssuesHeading)
+	if words := countWords(written); words >= readmeWords {
 		t.Errorf("README.md has %d words, and must have under %d", words, readmeWords)
 	}
 	words := 0
-	for _, text := range manual(t) {
-		if !strings.HasPrefix(text, reference.Notice) {
+	for page, text := range manual(t) {
+		switch {
+		case path.Dir(page) == "docs/reference/known-issues":
+			if countWords(text) > knownIssueWords {
+				t.Errorf("%s has %d words, and may have %d", page, countWords(text), knownIssueWords)
+			}
+		case !strings.HasPrefix(text, reference.Notice):
 			words += countWords(text)
 		}
 	}
-	t.Logf("README.md has %d words, and the manual %d", countWords(readme(t)), words)
+	t.Logf("README.md has %d words, and the manual %d", countWords(written), words)
 	if words == 0 || words > manualWords {
 		t.Errorf("the manual has %d words, and may have %d", words, manualWords)
 	}

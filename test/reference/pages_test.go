@@ -1,11 +1,8 @@
 package reference
 
 import (
-	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -56,53 +53,4 @@ func TestAMetricThatCannotBeReadIsAnError(t *testing.T) {
 	if metrics, err := FindMetrics(folder); err == nil {
 		t.Errorf("found %v, and no error", metrics)
 	}
-}
-
-// kinds are the beginnings of the names of known issues' files, worst first.
-var kinds = []struct{ prefix, heading string }{
-	{"lost-", "Can lose data"},
-	{"wrong-", "Can give a wrong answer, or show too much"},
-	{"stops-", "Can stop or slow the service"},
-}
-
-var (
-	issueTitle    = regexp.MustCompile(`\A# (.+)`)
-	issuePromises = regexp.MustCompile(`(?m)^Affects promises? ([0-9, ]+)\.`)
-)
-
-func TestPageOfKnownIssuesIsCurrent(t *testing.T) {
-	folder := os.DirFS(filepath.Join(harness.Root(t), "docs", "reference"))
-	files, err := fs.Glob(folder, "known-issues/*.md")
-	harness.Must(t, err)
-
-	var page Page
-	page.Paragraph("# Known issues")
-	page.Paragraph("Each open bug has a file, and a test that is expected to fail. A [promise](promises.md) that is named here does not hold in that case.\n" +
-		"Faults that a client or a query engine has with any server are in [Kafka compatibility](../use/compatibility.md#faults-that-are-not-tarns-own).")
-	listed := 0
-	for _, kind := range kinds {
-		page.Paragraph("## %s", kind.heading)
-		page.Table("Issue", "Promises")
-		for _, file := range files {
-			if !strings.HasPrefix(path.Base(file), kind.prefix) {
-				continue
-			}
-			listed++
-			text, err := fs.ReadFile(folder, file)
-			harness.Must(t, err)
-			title := issueTitle.FindSubmatch(text)
-			if title == nil {
-				t.Fatalf("%s does not begin with a heading; CONTRIBUTING.md describes these files", file)
-			}
-			promises := ""
-			if match := issuePromises.FindSubmatch(text); match != nil {
-				promises = string(match[1])
-			}
-			page.Row("["+string(title[1])+"]("+file+")", promises)
-		}
-	}
-	if listed != len(files) {
-		t.Errorf("%d of the files in known-issues begin with none of %v", len(files)-listed, kinds)
-	}
-	Check(t, "known-issues.md", page.String())
 }
