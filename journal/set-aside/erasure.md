@@ -1,0 +1,60 @@
+# Erasure
+
+> This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
+
+## The problem
+
+A person could not be removed. `DELETE` failed in every engine without saying why, and the only way left was DeleteRecords, which for one
+driver's 6 events took 5,953. A delete file would hide rows and keep their bytes, so rows must leave by a rewrite, as holes.
+
+## Where the keys are matched
+
+| Option | Verdict |
+|---|---|
+| Store salted hashes, and let compactors search | The first design. Most keys, such as customer 17, can be guessed from a hash, and backups would keep it. A preview needs a search before the order anyway |
+| Search in the client, as a consumer | Misses the rows that a table keeps longer than its stream |
+| **Brokers search, in steps of 3 s, and the client holds the state** | Chosen. Only offsets are ever stored, and exactly what was shown is erased |
+
+It costs a broker up to a quarter of its processors, and a killed client searches again. The search renders whole rows, since only those have a sum
+to be checked against. Reading the key column alone, or using bloom filters, would be faster, and was not built.
+
+## The order is an object
+
+One driver's week is 600,000 offsets, which is too much for the catalog. In the bucket it also outlasts any restore, and a repair can read it:
+holes are counted and not placed, so nothing else could tell a repair which rows of an older file to leave out. The catalog has only progress.
+An order is stored only once the transcript knows its offsets, or a restore could give them to other events.
+
+## Hidden
+
+- **Brokers.** A plan lives while it is used, and a lane's newest entry for ever. Giving all plans a fixed life would cost every topic. Brokers already read
+  each root every 2 s, and serve nothing by one that is 10 s old. So the root counts erasures, and 12 s after the count has risen no cache serves the events.
+  It rises once for each erasure, and not for each file, since `latest` must follow it.
+- **Time travel.** Older snapshots show the rows for the grace period, an hour. Dropping them at once would kill every Spark stream, which keeps its place by
+  snapshot. They are dropped after those 12 s, which spares a stream that keeps up. Their files still stay for running queries. `--keep-snapshots` is the other side of the trade.
+
+## Gone
+
+"No unused object is older than the erasure" never holds for a busy table, where some old file is always in its grace period. Reading unused files for the
+offsets misses manifests' bounds, and older values of a compacted key. So all unused objects are listed once and waited for. Then every file that covers the offsets is read,
+which finds the upload of a merge that was paused meanwhile. A node that is paused for longer than all that can still upload a copy, which the sweep deletes.
+
+## Wrong guesses
+
+- **That a restore from an old backup rebuilds the table from files.** If the segments are still there it goes by those, and the erased events were served until compactors had
+  done the order again. Such a restore now writes the files anew before anything is served.
+- **That a restore during a search may just be refused.** Three seeds of the simulation failed on it. The command now searches again, and goes on if it finds nothing that was not shown.
+- **That a name means one topic.** A deleted one of that name can be undeleted, with the events. An erasure is now refused while one is kept.
+- **That a deleted topic's erasure ends by itself.** No merger visits it, so it stayed at its first stage.
+- **That offsets are enough for a repair.** A value that compaction had dropped is in no order, and would come back with nothing to supersede it. Erased rows now count as tombstones.
+  That needs the erased row to outlast the older one, which fails if a restore has kept only the older. That case is open, and has no test.
+
+## How it is checked
+
+`test/residue` searches every object and catalog value for planted tokens, unpacking whatever it can at any place. A test first has it find them in segments, table
+files, tails and manifests. The simulation erases people under all faults, by key and by offset, from plain and compacted topics and those whose table outlasts the stream, with backfills,
+`latest`, log buckets and restores. Readers keep asking each broker for the doomed events, and every other event must keep its offset and bytes.
+
+## Timed
+
+`tarn erase --key --wait` took 31 s in a topic of 30,000 events, and 40 s in one of 300,000, of which the key had 0.9%. That was one run, just after they were produced, with the whole cluster on two busy cores.
+A consumer then got exactly as many events as had other keys.
