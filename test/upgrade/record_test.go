@@ -36,7 +36,7 @@ var recordAs = flag.String("record", "", "write testdata for the release of this
 var everyKind = strings.Fields(`
 	^cluster/identity ^cluster/generation ^cluster/horizon ^cluster/kept ^~restore ^producer-ids
 	^topics/name/ ^topics/free ^topics/deleted ^schemas/id/ ^schemas/subject/ ^schemas/head ^access/user/ ^access/head ^access/token-key
-	^entry/ ^checkpoint/ ^table/ ^layout/ ^proposal/ ^groups/head/ ^groups/log/ ^groups/deleted/
+	^band/ ^checkpoint/ ^table/ ^layout/ ^proposal/ ^groups/head/ ^groups/log/ ^groups/deleted/
 	^routes/broker/ ^routes/plan ^traffic/ ^weights/ ^pulse/ask ^pulse/node/
 
 	^s3:log/ ^s3:checkpoints/.*CP ^s3:checkpoints/.*SP ^s3:checkpoints/.*CI
@@ -68,6 +68,7 @@ func TestRecord(t *testing.T) {
 	s.leaveHints()
 	s.produceRetry()
 	s.produceOddEvents()
+	s.produceSuperseded()
 	s.commitOffsets()
 	s.await("a merge", func() bool { s.produceToAll(5); return s.Sum(up.Compactor, "tarn_merge_files_total") > 4 })
 	s.deleteRecords()
@@ -128,6 +129,7 @@ func (s *scene) createTopics() {
 		{name: "trimmed", partitions: 1, format: larkfield.Text, setting: "table.retention.ms=-1"},
 		{name: "holed", partitions: 1, format: larkfield.Text},
 		{name: "retried", partitions: 1, format: larkfield.Text},
+		{name: "compacted", partitions: 1, format: larkfield.Text, setting: "cleanup.policy=compact max.compaction.lag.ms=1000"},
 		{name: "slow", partitions: 1, format: larkfield.Text, setting: "table.lag.ms=900000"},
 		{name: "wide", partitions: 340, format: larkfield.Text},
 	} {
@@ -145,10 +147,10 @@ func (s *scene) createUsers() {
 	s.Run("acl", "allow", "reader", "read", "--topic", "orders")
 }
 
-// produceToAll leaves out "retried", whose offsets only produceRetry takes.
+// produceToAll leaves out the topics of produceRetry and produceSuperseded.
 func (s *scene) produceToAll(n int) {
 	for name := range s.Topics {
-		if name != "retried" {
+		if name != "retried" && name != "compacted" {
 			s.produce(name, n)
 		}
 	}
@@ -221,6 +223,16 @@ func (s *scene) produceOddEvents() {
 			})
 		}
 	}
+}
+
+// produceSuperseded leaves a compacted topic from which every other event has gone.
+func (s *scene) produceSuperseded() {
+	for i := range 5 {
+		key := fmt.Append(nil, "key", i)
+		harness.Must(s.t, s.producer.ProduceSync(s.t.Context(), &kgo.Record{Topic: "compacted", Key: key, Value: []byte("old")}).FirstErr())
+		s.send(&kgo.Record{Topic: "compacted", Key: key, Value: []byte("new")})
+	}
+	s.awaitTable("tables", "compacted")
 }
 
 // commitOffsets leaves a group of each protocol with a member in it, and deletes a third.
