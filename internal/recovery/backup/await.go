@@ -73,7 +73,7 @@ func (r *Recorder) AwaitTopic(ctx context.Context, change topic.Change) error {
 func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision) error {
 	turns := []*turn{r.turn, r.entriesTurn}
 	for _, t := range turns {
-		t.await(revision)
+		t.need(revision)
 	}
 	for _, t := range turns {
 		// The hint has a checksum, and is written with the cursor.
@@ -83,6 +83,22 @@ func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
+		}
+	}
+	return nil
+}
+
+// AwaitShowable returns once a restore would not take back what the catalog had at a revision.
+// It hurries nobody and reads nothing, so any number of readers cause no more Images and no more calls.
+func (r *Recorder) AwaitShowable(ctx context.Context, revision catalog.Revision) error {
+	// Until it is accepted, a restored catalog holds nothing that the next restore would not bring back.
+	for hinted := r.turn.current(); hinted.through < revision && !r.cfg.Cluster.ReadOnly(); hinted = r.turn.current() {
+		// Whoever made the commit may be dead, and the holder of the turn too.
+		r.turn.want(revision)
+		select {
+		case <-hinted.outdated:
+		case <-ctx.Done():
+			return fmt.Errorf("the table's last commit has yet to be backed up; check that the object store takes writes: %w", ctx.Err())
 		}
 	}
 	return nil

@@ -34,7 +34,7 @@ const (
 	// keysPatience is how long a node waits for a sign of progress. With it, a group's commit is in the
 	// bucket within a second even if the holder is dead, paused or cut off.
 	keysPatience = 600 * time.Millisecond
-	// entriesPatience is long, since segments have the entries too.
+	// entriesPatience is long, since segments have the entries too. While producers wait, it is keysPatience.
 	entriesPatience = 3 * slowEntriesEvery
 	// askPreferredEvery is how soon a compactor that has nothing to record learns that it should.
 	askPreferredEvery = time.Second
@@ -107,6 +107,9 @@ type turn struct {
 	wantedSince time.Time
 	// awaited is the newest revision that somebody on this node has waited for.
 	awaited catalog.Revision
+	// needed is the newest revision that producers on this node have waited for, since neededSince.
+	needed      catalog.Revision
+	neededSince time.Time
 	// usualWait is how long this node has lately waited for an Image, if that was beyond
 	// patience. lastWait is how long it waited for the last.
 	usualWait, lastWait time.Duration
@@ -174,12 +177,19 @@ func (t *turn) noteWait(wait time.Duration) {
 	t.lastWait = wait
 }
 
-// allowance returns how long the holder may show no progress, after some in a row that made none.
-func (t *turn) allowance(stalls int) time.Duration {
+// overdueIn returns how much longer the holder may show no progress, after some in a row that made none.
+func (t *turn) overdueIn(stalls int, idle time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	doubled := max(t.patience, usualWaits*t.usualWait) << min(max(stalls-1, 0), maxDoublings)
-	return min(doubled, t.patience<<maxDoublings)
+	allowance := func(patience time.Duration) time.Duration {
+		doubled := max(patience, usualWaits*t.usualWait) << min(max(stalls-1, 0), maxDoublings)
+		return min(doubled, patience<<maxDoublings)
+	}
+	left := allowance(t.patience) - idle
+	if t.needed > t.hints.through {
+		return min(left, allowance(keysPatience)-min(idle, time.Since(t.neededSince)))
+	}
+	return left
 }
 
 // noteLoss is for when another node has taken the turn from this one. The caller holds mu.
@@ -230,6 +240,17 @@ func (t *turn) await(revision catalog.Revision) {
 	if t.isUrgent() {
 		wake.Notify(t.wake)
 	}
+}
+
+// need is await for a revision without which no event can be written.
+func (t *turn) need(revision catalog.Revision) {
+	t.await(revision)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.needed <= t.hints.through && revision > t.hints.through {
+		t.neededSince = time.Now()
+	}
+	t.needed = max(t.needed, revision)
 }
 
 // isUrgent reports whether this node should write an Image at once, or ask the holder to. The caller holds mu.
@@ -298,7 +319,7 @@ func (t *turn) dueIn(preferred bool) (time.Duration, bool) {
 	if h.holderRevision == 0 {
 		return 0, true
 	}
-	overdueIn := t.allowance(h.stalls()) - min(lag, time.Since(h.taken))
+	overdueIn := t.overdueIn(h.stalls(), min(lag, time.Since(h.taken)))
 	if preferred {
 		return min(wait, overdueIn), true
 	}

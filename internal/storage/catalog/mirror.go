@@ -173,6 +173,7 @@ func (m *Mirror) refresh(ctx context.Context) (Revision, error) {
 			return view.Revision, err
 		}
 	}
+	heard := m.newestWatched()
 	view, err := m.readChanged(ctx)
 	if errors.Is(err, ErrCompacted) {
 		view, err = m.cat.Read(ctx, Latest, m.cfg.Range)
@@ -182,6 +183,10 @@ func (m *Mirror) refresh(ctx context.Context) (Revision, error) {
 	}
 	if view.Revision < m.revision {
 		return 0, errors.New("catalog: its revision has gone back; it was restored or replaced, so restart this node")
+	}
+	// The catalog was put back. What it has lost would hide all that is read until it reaches those revisions again.
+	if view.Revision < heard {
+		m.forgetWatched()
 	}
 
 	items := view.Ranges[0]
@@ -193,6 +198,21 @@ func (m *Mirror) refresh(ctx context.Context) (Revision, error) {
 	}
 	m.show(view)
 	return view.Revision, nil
+}
+
+func (m *Mirror) newestWatched() (newest Revision) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, c := range m.watched {
+		newest = max(newest, c.Revision)
+	}
+	return newest
+}
+
+func (m *Mirror) forgetWatched() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.watched = nil
 }
 
 // show calls OnChange if the copy has changed. read is zero unless it is new.

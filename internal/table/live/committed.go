@@ -88,7 +88,19 @@ func (c *committed) load(ctx context.Context) (Table, error) {
 	if state.Edition < shred.Edition {
 		return c.loadUpgraded(ctx)
 	}
-	return c.loadStored(ctx, state)
+	table, err := c.loadStored(ctx, state)
+	if err != nil {
+		return Table{}, err
+	}
+	return table, c.awaitShowable(ctx, decoded)
+}
+
+// awaitShowable keeps a table from going back if the catalog is lost. Only a load just after a commit has to wait.
+func (l *Loader) awaitShowable(ctx context.Context, root *index.Root) error {
+	if l.cfg.AwaitShowable == nil {
+		return nil
+	}
+	return l.cfg.AwaitShowable(ctx, root.Revision)
 }
 
 func (c *committed) loadStored(ctx context.Context, state snapshot.State) (Table, error) {
@@ -113,6 +125,9 @@ func (c *committed) loadUpgraded(ctx context.Context) (Table, error) {
 	}
 	grower, err := c.layout(ctx, m.topic, m.Table)
 	if err != nil {
+		return Table{}, err
+	}
+	if err := c.awaitShowable(ctx, m.Root); err != nil {
 		return Table{}, err
 	}
 	next := contents{layout: grower.Layout(), base: m.Root.Iceberg}

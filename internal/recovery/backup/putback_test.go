@@ -1,0 +1,44 @@
+package backup
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// lostHistory begins each watch with a change that the catalog has since lost, as a paused node finds it in its socket.
+type lostHistory struct {
+	catalog.Reader
+	lost catalog.Item
+}
+
+func (c lostHistory) Watch(ctx context.Context, r catalog.Range, after catalog.Revision, deliver func([]catalog.Change)) error {
+	if r.Contains(c.lost.Key) {
+		deliver([]catalog.Change{{Item: c.lost}})
+	}
+	return c.Reader.Watch(ctx, r, after, deliver)
+}
+
+func TestANodeTakesTheTurnFromAHolderThatTheCatalogHasLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		revision := must(s.catalog.Read(s.ctx, catalog.Latest)).Revision
+		lost := catalog.Item{Key: keyHints + holderHint, Value: holderFormat.Marshal(holder{Node: "dead"}), Revision: revision + 1000}
+		r := NewRecorder(Config{Catalog: lostHistory{s.member.Catalog(), lost}, Store: s.store, Cluster: s.member, Logger: quiet})
+
+		ctx, stop := context.WithTimeout(s.ctx, time.Minute)
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer stop()
+		running.Go(func() { _ = r.Run(ctx) })
+		time.Sleep(time.Second)
+		s.change(s.member)
+		if err := r.AwaitRevision(ctx, must(s.catalog.Read(ctx, catalog.Latest)).Revision); err != nil {
+			t.Error(err)
+		}
+	})
+}
