@@ -169,7 +169,7 @@ func (b *builder) copyKeys(ctx context.Context) error {
 			return err
 		}
 	}
-	skip, first, last, err := schema.SkipIDs(b.Root.In(schema.Keys))
+	skip, first, last, err := schema.SkipIDs(b.Root.In(schema.Keys), int(b.epoch.Identity().Epoch-b.Root.Cluster.Epoch))
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,11 @@ func (b *builder) readClaims(ctx context.Context, anchor *claims.Anchor) error {
 		return err
 	}
 	for band, sequel := range found.Bands {
+		// Unless later claims are lost, the rest of the sequel is of the same term.
+		if cut := slices.IndexFunc(sequel.Entries, b.wasCut); cut >= 0 && !sequel.Lost {
+			sequel.Entries = sequel.Entries[:cut]
+			sequel.Stranded = nil
+		}
 		b.adopt(b.newest[band], anchor.Heads[band], sequel.Entries)
 		for _, e := range sequel.Stranded {
 			b.strand(e, sequel.Lost)
@@ -32,6 +37,23 @@ func (b *builder) readClaims(ctx context.Context, anchor *claims.Anchor) error {
 		b.lacksClaims = true
 	}
 	return nil
+}
+
+// wasCut reports whether a checkpoint has passed a claim's position without its events.
+// Then an opener took that position, though no later claim proves it.
+func (b *builder) wasCut(claim *lane.BandEntry) bool {
+	for _, id := range claim.Band.Lanes() {
+		l := b.lanes[id]
+		if l == nil || claim.Filled(id) == 0 || claim.Position > l.producers.checkpoint.Position {
+			continue
+		}
+		for slot, end := range claim.Ends(id) {
+			if end > l.producers.checkpoint.Ends[slot] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // replaceLostImages takes the entries between two anchors from their claims. The sweep may have had the proof

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -113,6 +114,30 @@ func TestNoImageOfEntriesPassesThoseThatWereTrimmedBeforeTheKeysAreRecorded(t *t
 		t.Fatal("the keys are recorded")
 	}
 	w.restore()
+	w.wantAllBack(before)
+}
+
+// No later claim proves the opener that cut it. Only a checkpoint has passed that.
+func TestAClaimThatIsKnownToHaveBeenCutIsNotAdopted(t *testing.T) {
+	w := newWorld(t)
+	w.Produce(w.a, w.b)
+	w.record()
+	w.Upload(w.a, w.b)
+	w.Upload(w.a)
+	w.commitEntries(lane.Band(0).Opener(w.newest(0), 1, w.newest(0).TimeMs))
+	before, images := w.consume(), w.Store.Objects(backup.Folder)
+	w.Checkpoint(0)
+	w.record()
+	for _, image := range w.Store.Objects(backup.Folder) {
+		if !slices.Contains(images, image) && !strings.HasSuffix(image.Name, ".transcript") {
+			w.Must(w.Store.Delete(w.ctx, image.Name)) // images of entries come seconds later
+		}
+	}
+
+	account := w.restore()
+	if strings.Contains(account, "producers") || strings.Contains(account, "skipped") {
+		t.Error(account)
+	}
 	w.wantAllBack(before)
 }
 

@@ -22,13 +22,15 @@ const SentinelKey = headKey
 // SkipIDs takes the items of Keys from a backup. Producers and stored events may
 // carry ids that are newer than those. It returns the write that keeps any such
 // id from being given to another schema, and the range that it rules out.
-func SkipIDs(items []catalog.Item) (op catalog.Op, first, last ID, err error) {
+//
+// epochs counts those that have begun since the backup's, this restore's included. Each may have skipped as many.
+func SkipIDs(items []catalog.Item, epochs int) (op catalog.Op, first, last ID, err error) {
 	s := new(Set).next(items)
 	if err := s.Damage(); err != nil {
 		return op, 0, 0, err
 	}
 	h := s.head
-	h.Skipped = ID(min(int64(s.lastID)+restoreGap, math.MaxInt32-1))
+	h.Skipped = ID(min(int64(s.lastID)+int64(epochs)*restoreGap, math.MaxInt32-1))
 	return catalog.Put(headKey, headFormat.Marshal(h)), s.lastID + 1, h.Skipped, nil
 }
 
