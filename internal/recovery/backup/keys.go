@@ -45,7 +45,7 @@ var (
 	}
 	// transient are hints, announcements, and work that can be done again.
 	transient = []catalog.Range{
-		catalog.Key("producer-ids"), // a new epoch has ids of its own
+		catalog.Key("producer-ids"), // a new epoch or era has ids of its own
 		catalog.Key("hurry"),        // only older releases write it
 		catalog.Prefix(ownPrefix),
 		catalog.Prefix(index.ProposalPrefix),

@@ -51,7 +51,7 @@ type doubt struct {
 // weigh clears the doubts that others' stamps answer, and returns what a check would have to.
 // The read of e must have begun after absence number returnedFrom ended.
 func (d *doubts) weigh(e evidence, returnedFrom int) doubt {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	defer d.notify()
 	confirmed := decodeConfirmed(e.confirmed)
@@ -82,7 +82,7 @@ func (d *doubts) weigh(e evidence, returnedFrom int) doubt {
 
 // pass notes that the node's own check has passed.
 func (d *doubts) pass(checked doubt) {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	defer d.notify()
 	d.harmless = max(d.harmless, checked.absences)
@@ -93,7 +93,7 @@ func (d *doubts) pass(checked doubt) {
 }
 
 func (d *doubts) countAbsences() int {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	return d.absences
 }
@@ -244,7 +244,7 @@ func (c *Cluster) keepClear(ctx context.Context) {
 }
 
 func (d *doubts) setRunning(running bool) {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	d.running = running
 	d.notify()
@@ -252,7 +252,7 @@ func (d *doubts) setRunning(running bool) {
 
 // untilPing returns how long keepClear may rest.
 func (d *doubts) untilPing() time.Duration {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	if d.check == nil || d.incarnation != nil {
 		return verifyEvery

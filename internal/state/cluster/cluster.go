@@ -137,7 +137,7 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 // joinAnyLevel is Join without its demand for the newest format level.
 func joinAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
 	c := &Cluster{
-		catalog: cat, store: store, writer: randomHex(8), doubts: newDoubts(), eras: newEras(),
+		catalog: cat, store: store, writer: randomHex(8), doubts: newDoubts(cat), eras: newEras(),
 		stopped: make(chan error, 1), knocked: make(chan struct{}, 1), thinned: make(chan struct{}, 1),
 	}
 	c.lease = newLease(c.lookForEnd)

@@ -21,8 +21,9 @@ import (
 //   - A restart. Putting the bundled catalog back restarts all its members, and members that start
 //     without a leader rewrite IncarnationKey before they serve. Every read fetches that key, and
 //     every commit compares it.
-//   - An absence: a time in which the node heard nothing from the catalog. An outside etcd gives no
-//     other sign. With the bundled catalog an absence holds back only stamps, so overload stops nothing.
+//   - An absence: a time in which the node heard nothing from the catalog, or a break of all its connections.
+//     An outside etcd gives no other sign. With the bundled catalog an absence holds back only stamps, so
+//     overload stops nothing.
 //
 // See clear.go for how a doubt is cleared.
 
@@ -30,8 +31,8 @@ import (
 // cluster's: no backup has it, and a restore leaves it alone.
 const IncarnationKey = "~incarnation"
 
-// absentAfter is longer than the time between two generations, and shorter than it
-// takes to put a catalog back.
+// absentAfter is longer than the time between two generations. Behind a proxy that keeps
+// its clients' connections open, it must be shorter than it takes to put a catalog back.
 const absentAfter = 2 * Tick
 
 // A purpose is what a node wants to do once it has no doubt.
@@ -45,7 +46,9 @@ const (
 
 // doubts is what a node knows of restarts and absences.
 type doubts struct {
-	mu sync.Mutex
+	catalog catalog.Catalog // tells of breaks
+
+	mu sync.Mutex // see lock
 	// check holds the catalog against the bucket. Until it is set, nothing is in doubt.
 	check func(context.Context) error
 
@@ -53,6 +56,7 @@ type doubts struct {
 	restarted   bool   // an answer has had another
 
 	heardAt time.Time
+	breaks  int64 // that are counted among the absences and the lapses
 	// absences counts them, and those up to harmless are cleared.
 	absences, harmless int
 	// returnedAt is the revision of a read that began after absence number returnedFrom.
@@ -71,15 +75,25 @@ type doubts struct {
 	turn checkTurn
 }
 
-func newDoubts() *doubts {
-	return &doubts{lapsed: make(chan struct{}, 1), wanted: make(chan struct{}, 1), changed: make(chan struct{}), busy: make(chan struct{}, 1)}
+func newDoubts(cat catalog.Catalog) *doubts {
+	return &doubts{catalog: cat, lapsed: make(chan struct{}, 1), wanted: make(chan struct{}, 1), changed: make(chan struct{}), busy: make(chan struct{}, 1)}
+}
+
+// lock takes mu, and counts any new break. So none is overlooked by whoever has had an answer from after it.
+func (d *doubts) lock() {
+	d.mu.Lock()
+	if breaks := catalog.Breaks(d.catalog); breaks != d.breaks {
+		d.breaks = breaks
+		d.absences++
+		d.lapse()
+	}
 }
 
 // CheckWhenInDoubt gives c the means to clear a doubt. check must hold the catalog against the bucket, with
 // VerifyReached. Only the first call counts, and whatever happened before it is the caller's to check.
 func (c *Cluster) CheckWhenInDoubt(check func(context.Context) error) {
 	d := c.doubts
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	if d.check == nil {
 		d.check = check
@@ -90,7 +104,7 @@ func (c *Cluster) CheckWhenInDoubt(check func(context.Context) error) {
 
 // hear notes word from the catalog.
 func (d *doubts) hear() {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	now := time.Now()
 	if now.Sub(d.heardAt) > absentAfter {
@@ -113,14 +127,14 @@ func (d *doubts) trust(incarnation []byte) {
 
 // trusted returns the incarnation that reads and commits must meet, or nil if there is none.
 func (d *doubts) trusted() []byte {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	return d.incarnation
 }
 
 // meet notes the incarnation of an answer, and reports whether the answer may be used.
 func (d *doubts) meet(incarnation []byte) bool {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	if d.check == nil {
 		d.incarnation = incarnation
@@ -132,7 +146,7 @@ func (d *doubts) meet(incarnation []byte) bool {
 
 // holdsBack reports whether a doubt stands in the way of p. changed is nil unless Run will see to that.
 func (d *doubts) holdsBack(p purpose) (held bool, changed <-chan struct{}) {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	if d.check == nil {
 		return false, nil

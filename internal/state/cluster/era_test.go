@@ -43,12 +43,15 @@ func (a *catalogAddress) Commit(ctx context.Context, txn catalog.Txn) (catalog.R
 
 func (a *catalogAddress) Announce(context.Context, string, []byte, time.Duration) {}
 
-// A catalogClient sends no commit after its deadline, as the real one does not.
+// A catalogClient sends no commit after its deadline or a break, as the real one does not.
 type catalogClient struct {
 	catalog.Catalog
 	// before, if set, may hold up or refuse each commit.
 	before atomic.Pointer[func(catalog.Txn) error]
+	breaks atomic.Int64
 }
+
+func (c *catalogClient) Breaks() int64 { return c.breaks.Load() }
 
 func (c *catalogClient) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
 	if before := c.before.Load(); before != nil {
@@ -58,6 +61,9 @@ func (c *catalogClient) Commit(ctx context.Context, txn catalog.Txn) (catalog.Re
 	}
 	if ctx.Err() != nil {
 		return catalog.Result{}, catalog.ErrUnknown
+	}
+	if err := catalog.CheckUnbroken(ctx, c.Breaks()); err != nil {
+		return catalog.Result{}, err
 	}
 	return c.Catalog.Commit(ctx, txn)
 }

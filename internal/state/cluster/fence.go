@@ -169,6 +169,7 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 	}
 	own := txn.If
 	for {
+		breaks := catalog.Breaks(c.catalog) // first, so that all of them get settled
 		// A node that doubts its catalog, having been away from it, waits until that is settled.
 		if err := c.settle(ctx, toServe); err != nil {
 			return catalog.Result{}, err
@@ -179,8 +180,8 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 			return catalog.Result{}, err
 		}
 		txn.If = append(c.guard(sent, oldest), own...)
-		result, err := c.sendInTime(ctx, sent, txn)
-		if errors.Is(err, errAbsent) {
+		result, err := c.sendInTime(catalog.UnlessBroken(ctx, breaks), sent, txn)
+		if errors.Is(err, errAbsent) || errors.Is(err, catalog.ErrBroken) && !errors.Is(err, catalog.ErrUnknown) {
 			continue
 		}
 		if err == nil {

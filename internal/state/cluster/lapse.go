@@ -14,6 +14,7 @@ import (
 // acknowledged since is only in the claims of segments. A lapse is a doubt of that too. A node has one
 //
 //   - when it starts,
+//   - when none of its connections to the catalog has lasted (catalog.Breaks),
 //   - when the bundled catalog has restarted, or has been silent for longAbsence, and
 //   - after any absence from an outside etcd.
 //
@@ -45,14 +46,14 @@ func (d *doubts) lapsedBeyond(number int) bool {
 }
 
 func (d *doubts) hasLapsed() bool {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	return d.lapsedBeyond(d.lapses.cleared)
 }
 
 // lapseHoldsBack is holdsBack for lapses.
 func (d *doubts) lapseHoldsBack() (held bool, changed <-chan struct{}) {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	if d.running {
 		changed = d.changed
@@ -67,7 +68,7 @@ func (d *doubts) mayServe() bool {
 
 // beginWithLapse counts the start of this process as the first.
 func (d *doubts) beginWithLapse() {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	if !d.lapses.counted {
 		d.lapses.counted = true
@@ -76,27 +77,27 @@ func (d *doubts) beginWithLapse() {
 }
 
 func (d *doubts) countLapses() int {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	return d.lapses.count
 }
 
 func (d *doubts) clearLapses(upTo int) {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	d.lapses.cleared = max(d.lapses.cleared, upTo)
 	d.notify()
 }
 
 func (d *doubts) excuseLapses(upTo int) {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	d.lapses.excused = max(d.lapses.excused, upTo)
 	d.notify()
 }
 
 func (d *doubts) wakeWaiters() {
-	d.mu.Lock()
+	d.lock()
 	defer d.mu.Unlock()
 	d.notify()
 }

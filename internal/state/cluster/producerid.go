@@ -24,13 +24,21 @@ const (
 	maxIDBackoff = 200 * time.Millisecond
 )
 
+// idsSkippedByEra is far more than can be taken in the seconds that a catalog may be put back by.
+// An epoch has room for eight million such skips.
+const idsSkippedByEra = 1 << 24
+
+var errNoMoreIDs = errors.New("this epoch has no more producer ids")
+
 // IDBlockLife is how long a node keeps the ids that it has taken.
 const IDBlockLife = 10 * time.Second
 
 var counterFormat = envelope.Format{Tag: "PI", Version: 1}
 
 // ProducerIDs hands out ids that are unique in the cluster. Each contains the
-// cluster's epoch, so that a restored counter cannot repeat one.
+// cluster's epoch, so that a restored counter cannot repeat one. Nor can one that was put back:
+// ids are taken only in an era that an image has, so either the catalog is refused, or
+// it is still in that era, and the next begins by skipping ids.
 type ProducerIDs struct {
 	cluster *Cluster
 	turn    chan struct{} // guards the rest; a mutex could not be abandoned
@@ -68,23 +76,44 @@ func (p *ProducerIDs) Next(ctx context.Context) (record.ProducerID, error) {
 // take raises the counter. If the outcome is unknown the ids are left unused.
 func (p *ProducerIDs) take(ctx context.Context) error {
 	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxIDBackoff) {
+		if p.cluster.ReadOnly() {
+			return ErrReadOnly // and no era is worth waiting for
+		}
+		era, err := p.cluster.Era(ctx)
+		if err != nil {
+			return err
+		}
 		first, revision, err := p.cluster.readProducerCounter(ctx)
 		if err != nil {
 			return err
 		}
-		_, err = p.cluster.Commit(ctx, NoObjects, catalog.Txn{
+		if first+p.size > 1<<idEpochShift {
+			return errNoMoreIDs
+		}
+		_, err = p.cluster.CommitIn(ctx, era, NoObjects, catalog.Txn{
 			If:   []catalog.Cond{catalog.Unchanged(producerCounterKey, revision)},
 			Then: []catalog.Op{catalog.Put(producerCounterKey, counterFormat.Marshal(first+p.size))},
 		})
 		if err == nil {
 			p.next, p.end, p.taken = first, first+p.size, time.Now()
 		}
-		if !errors.Is(err, catalog.ErrConflict) {
+		if !errors.Is(err, catalog.ErrConflict) && !errors.Is(err, ErrEraOver) {
 			return err
 		}
 		p.size = min(2*p.size, maxIDBlock)
 		time.Sleep(rand.N(backoff))
 	}
+}
+
+// skipProducerIDs returns the write that rules out all ids which the catalog may have forgotten.
+func (c *Cluster) skipProducerIDs(ctx context.Context) ([]catalog.Op, error) {
+	first, _, err := c.readProducerCounter(ctx)
+	if errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, envelope.ErrVersion) {
+		return nil, nil // a damaged counter gives out no id, and must not stop the producers that have one
+	} else if err != nil {
+		return nil, err
+	}
+	return []catalog.Op{catalog.Put(producerCounterKey, counterFormat.Marshal(first+idsSkippedByEra))}, nil
 }
 
 // NextProducerID returns an id above all that have been handed out. Nodes go on

@@ -46,8 +46,8 @@ const (
 	excuseAfter = 5 * time.Second
 )
 
-// ErrLacksEntries is a RollForward's proof that the catalog was put back, and has lost more than claims can replace.
-var ErrLacksEntries = fmt.Errorf("the bucket proves entries that the catalog lacks, so it was put back, and needs `tarn restore`: %w", ErrMismatch)
+// ErrLacksEntries is a RollForward's finding that the catalog has lost more than claims can replace.
+var ErrLacksEntries = fmt.Errorf("the bucket tells of entries that the catalog lacks, as after a put-back, so it needs `tarn restore`: %w", ErrMismatch)
 
 // A RollForward commits the stored claims of an era that follow on from the bands' newest entries. No sequencer commits
 // meanwhile, but another RollForward may. It must list before it commits, and make all calls under ctx: any other waits for it to end.
@@ -255,7 +255,7 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	}
 	err := c.commitClaims(ctx, eraOf(c.identity.Epoch, keys.begun), commit, sign)
 	if err == nil {
-		_, err = commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(EraKey, nil), catalog.Delete(catalog.Key(rollingKey))}})
+		err = c.beginEra(ctx, commit)
 	}
 	if errors.Is(err, ErrLacksEntries) {
 		// The bucket proves nothing if another node has begun the next era meanwhile.
@@ -279,6 +279,16 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	c.doubts.clearLapses(lapse)
 	_ = c.answer(ctx) // or Run does, which a node that is starting has yet to call
 	return nil
+}
+
+// beginEra ends the time between two, in which no producer id is taken.
+func (c *Cluster) beginEra(ctx context.Context, commit CommitFunc) error {
+	skip, err := c.skipProducerIDs(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = commit(ctx, NoObjects, catalog.Txn{Then: append(skip, catalog.Put(EraKey, nil), catalog.Delete(catalog.Key(rollingKey)))})
+	return err
 }
 
 func (c *Cluster) noLapseAfter(lapse int) error {

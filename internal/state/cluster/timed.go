@@ -12,6 +12,8 @@ type timedCatalog struct {
 	begin func() (done func())
 }
 
+func (c timedCatalog) Breaks() int64 { return catalog.Breaks(c.Catalog) }
+
 func (c timedCatalog) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
 	done := c.begin()
 	defer done()

@@ -60,7 +60,7 @@ type Catalog interface {
 	Reader
 
 	// Commit applies txn atomically and sends it at most once. Every error
-	// is ErrConflict, ErrTooLarge or ErrUnknown.
+	// is ErrConflict, ErrTooLarge, ErrBroken or ErrUnknown.
 	Commit(ctx context.Context, txn Txn) (Result, error)
 
 	// Announce keeps key set to value until ctx ends, and then deletes it. If

@@ -58,6 +58,7 @@ type EtcdConfig struct {
 type Etcd struct {
 	prefix  keyPrefix
 	router  *router
+	links   *links
 	nearby  nearby
 	metrics etcdMetrics
 	stop    func()
@@ -82,21 +83,23 @@ func Dial(cfg EtcdConfig) (*Etcd, error) {
 		return nil, errors.New("catalog: no address given")
 	}
 	var members []*etcdMember
+	links := new(links)
 	closeAll := func() {
 		for _, m := range members {
 			m.conn.Close()
 		}
 	}
 	for _, endpoint := range cfg.Endpoints {
-		m, err := dialMember(endpoint, cfg)
+		m, err := dialMember(endpoint, cfg, links)
 		if err != nil {
 			closeAll()
 			return nil, fmt.Errorf("catalog: address %q: %w", endpoint, err)
 		}
 		members = append(members, m)
 	}
+	links.members = members
 
-	e := &Etcd{stopPercent: cfg.stopPercent(), prefix: keyPrefix(cmp.Or(cfg.Prefix, DefaultPrefix)), metrics: newEtcdMetrics(cfg.Registerer)}
+	e := &Etcd{links: links, stopPercent: cfg.stopPercent(), prefix: keyPrefix(cmp.Or(cfg.Prefix, DefaultPrefix)), metrics: newEtcdMetrics(cfg.Registerer)}
 	e.nearby.started = time.Now()
 	if i := slices.Index(cfg.Endpoints, cfg.Nearby); i >= 0 {
 		e.nearby.member = members[i]
@@ -118,13 +121,13 @@ func (e *Etcd) Prefix() string { return string(e.prefix) }
 
 // Under returns the same etcd as it looks under another prefix. It lasts until e is closed.
 func (e *Etcd) Under(prefix string) Reader {
-	return &Etcd{prefix: keyPrefix(prefix), router: e.router, metrics: e.metrics}
+	return &Etcd{prefix: keyPrefix(prefix), router: e.router, links: e.links, metrics: e.metrics}
 }
 
 // Close ends all calls and connections.
 func (e *Etcd) Close() { e.stop() }
 
-func dialMember(endpoint string, cfg EtcdConfig) (*etcdMember, error) {
+func dialMember(endpoint string, cfg EtcdConfig, links *links) (*etcdMember, error) {
 	address, secure := strings.CutPrefix(strings.TrimPrefix(endpoint, "http://"), "https://")
 	creds := insecure.NewCredentials()
 	if cfg.TLS != nil && !strings.HasPrefix(endpoint, "http://") {
@@ -139,7 +142,7 @@ func dialMember(endpoint string, cfg EtcdConfig) (*etcdMember, error) {
 		options = append(options, grpc.WithUnaryInterceptor(login.unary), grpc.WithStreamInterceptor(login.stream))
 	}
 	conn, err := grpc.NewClient("passthrough:///"+address, append(options,
-		grpc.WithTransportCredentials(creds),
+		grpc.WithTransportCredentials(admitting{creds, links}),
 		grpc.WithNoProxy(),
 		// gRPC may still resend a call that provably never reached the server.
 		grpc.WithDisableRetry(),

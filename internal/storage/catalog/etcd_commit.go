@@ -28,6 +28,8 @@ func (e *Etcd) Commit(ctx context.Context, txn Txn) (Result, error) {
 	e.metrics.commitSeconds.Observe(time.Since(began).Seconds())
 
 	switch {
+	case errors.Is(err, ErrBroken):
+		return Result{}, err
 	case errors.Is(err, rpctypes.ErrGRPCTooManyOps), errors.Is(err, rpctypes.ErrGRPCRequestTooLarge):
 		return Result{}, fmt.Errorf("%w: etcd's limits are below its defaults: %w", ErrTooLarge, err)
 	case err != nil:
@@ -58,10 +60,14 @@ func (e *Etcd) send(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnRespon
 		if err != nil {
 			return nil, err
 		}
+		check := &lastCheck{links: e.links}
 		err = e.router.call(ctx, route.leader, func(ctx context.Context) error {
-			resp, err = route.member.kv().Txn(ctx, req)
+			resp, err = route.member.kv().Txn(ctx, req, check.option())
 			return err
 		})
+		if check.refused.Load() {
+			return nil, ErrBroken
+		}
 		e.router.noteTerm(route, resp.GetHeader())
 		e.nearby.committed.Store(resp.GetHeader().GetRevision())
 		if status.Convert(err).Message() != proposalDropped {

@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc/connectivity"
+)
+
+// A relay is one of several addresses of an etcd. It stands in for a member.
+type relay struct {
+	net.Listener
+	accepted chan net.Conn
+	frozen   *sync.Mutex // while it is held, no bytes get through
+}
+
+type freezable struct {
+	to     io.Writer
+	frozen *sync.Mutex
+}
+
+func (f freezable) Write(b []byte) (int, error) {
+	f.frozen.Lock()
+	defer f.frozen.Unlock()
+	return f.to.Write(b)
+}
+
+func startRelay(t *testing.T, to string) relay {
+	r := relay{must(net.Listen("tcp", "127.0.0.1:0")), make(chan net.Conn, 100), new(sync.Mutex)}
+	var copying sync.WaitGroup
+	pipe := func(dst, src net.Conn) {
+		_, _ = io.Copy(freezable{dst, r.frozen}, src)
+		dst.Close()
+	}
+	copying.Go(func() {
+		for client, err := r.Accept(); err == nil; client, err = r.Accept() {
+			r.accepted <- client
+			server := must(net.Dial("tcp", to))
+			copying.Go(func() { pipe(server, client) })
+			copying.Go(func() { pipe(client, server) })
+		}
+	})
+	t.Cleanup(func() {
+		r.Close()
+		copying.Wait()
+	})
+	return r
+}
+
+// restart does to connections what a member's restart would.
+func (r relay) restart() {
+	for range len(r.accepted) {
+		(<-r.accepted).Close()
+	}
+}
+
+func awaitConnections(t *testing.T, cat *Etcd) {
+	for _, m := range cat.links.members {
+		for state := m.conn.GetState(); state != connectivity.Ready; state = m.conn.GetState() {
+			m.conn.Connect()
+			m.conn.WaitForStateChange(t.Context(), state)
+		}
+	}
+}
+
+// awaitRedial returns once a restarted relay's member is connected again.
+func (r relay) awaitRedial(t *testing.T, cat *Etcd) {
+	for len(r.accepted) == 0 {
+		awaitConnections(t, cat)
+		read(t, cat, everything)
+	}
+	awaitConnections(t, cat)
+}
+
+func TestOnlyARestartOfAllMembersIsABreak(t *testing.T) {
+	server := startEtcd(t).Clients[0].Addr().String()
+	a, b := startRelay(t, server), startRelay(t, server)
+	cat := must(Dial(EtcdConfig{Endpoints: []string{a.Addr().String(), b.Addr().String()}}))
+	defer cat.Close()
+	awaitConnections(t, cat)
+	unbroken := UnlessBroken(t.Context(), Breaks(cat))
+
+	for _, r := range []relay{a, b, a} {
+		r.restart()
+		r.awaitRedial(t, cat)
+	}
+	if err := CheckUnbroken(unbroken, Breaks(cat)); err != nil {
+		t.Errorf("after restarts in turn: %v", err)
+	}
+
+	b.frozen.Lock() // its connection seems open, as to a node that was paused
+	a.restart()
+	b.restart()
+	b.frozen.Unlock()
+	a.awaitRedial(t, cat)
+	b.awaitRedial(t, cat)
+	if _, err := cat.Commit(unbroken, Txn{Then: []Op{Put("late", nil)}}); !errors.Is(err, ErrBroken) {
+		t.Errorf("a commit from before the restart got %v", err)
+	}
+	wantItems(t, read(t, cat, everything))
+}
