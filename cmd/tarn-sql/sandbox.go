@@ -49,7 +49,7 @@ func (s session) sandbox(cluster query.Config) error {
 	child := exec.Command(self, sandboxArgument)
 	child.Dir, child.Env = dir, []string{"TERM=" + os.Getenv("TERM")}
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
-	wait, err := sqlbox.Start(context.Background(), child, cluster)
+	wait, _, err := sqlbox.Start(context.Background(), child, cluster) // it prints its answers itself
 	if err != nil {
 		return err
 	}

@@ -91,20 +91,47 @@ func (g *Router) Handle(pattern string, rule Rule, h http.Handler) {
 	g.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("X-Frame-Options", "DENY")
-		caller, status, err := g.admit(r, rule)
-		if err == nil {
-			h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+		caller, err := g.admit(r, rule)
+		if err != nil {
+			g.turnAway(w, err)
 			return
 		}
-		if status == http.StatusUnauthorized {
-			w.Header().Set("WWW-Authenticate", `Basic realm="Tarn", charset="UTF-8"`)
-		}
-		g.refused.WithLabelValues(strconv.Itoa(status)).Inc()
-		g.refuse(w, status, err.Error())
+		g.serve(w, r, caller, h)
 	})
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.routes = append(g.routes, Route{pattern, rule.text})
+}
+
+// serve runs a handler, whose commits and reply each depend on the rights of their own moment.
+func (g *Router) serve(w http.ResponseWriter, r *http.Request, caller Caller, h http.Handler) {
+	ctx := context.WithValue(r.Context(), callerKey{}, caller)
+	if caller.warrant == nil || !g.cfg.Access.Secured() {
+		h.ServeHTTP(w, r.WithContext(ctx))
+		return
+	}
+	reply := &checkedReply{ResponseWriter: w, warrant: caller.warrant, before: w.Header().Clone(), refuse: func(err error) { g.turnAway(w, err) }}
+	h.ServeHTTP(reply, r.WithContext(caller.warrant.Guard(ctx)))
+	reply.finish()
+}
+
+// turnAway answers with an error of admit, or of a Warrant.
+func (g *Router) turnAway(w http.ResponseWriter, err error) {
+	_, isForbidden := errors.AsType[forbidden](err)
+	_, isRevoked := errors.AsType[*access.RevokedError](err)
+	var status int
+	switch {
+	case isForbidden, isRevoked:
+		status = http.StatusForbidden
+	case errors.Is(err, errNobody), errors.Is(err, errToken), errors.Is(err, access.ErrDenied):
+		status = http.StatusUnauthorized
+		w.Header().Set("WWW-Authenticate", `Basic realm="Tarn", charset="UTF-8"`)
+	default:
+		status = http.StatusServiceUnavailable
+		err = access.ErrStale
+	}
+	g.refused.WithLabelValues(strconv.Itoa(status)).Inc()
+	g.refuse(w, status, err.Error())
 }
 
 // HandleFunc is Handle for a function.
@@ -145,37 +172,35 @@ func (g *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.mux.Serve
 var (
 	errNobody  = errors.New("this route needs a user name and password, or a token; see docs/operate/security.md")
 	errToken   = errors.New("the token is wrong or has expired")
-	errMonitor = errors.New("this token is for metrics only")
+	errMonitor = forbidden{errors.New("this token is for metrics only")}
 )
 
-func (g *Router) admit(r *http.Request, rule Rule) (_ Caller, status int, err error) {
+// A forbidden is an error that logging in again would not mend.
+type forbidden struct{ error }
+
+func (g *Router) admit(r *http.Request, rule Rule) (Caller, error) {
 	if rule.public {
-		return nobody, 0, nil
+		return nobody, nil
 	}
 	if err := CheckBrowser(r, g.Secured()); err != nil {
-		return nobody, http.StatusForbidden, err
+		return nobody, forbidden{err}
 	}
 	// Only a node's certificate is ever verified: see certs.Source.SharedHTTP.
 	if rule.node && (!g.Secured() || r.TLS != nil && len(r.TLS.VerifiedChains) > 0) {
-		return nobody, 0, nil
+		return nobody, nil
 	}
-	var caller Caller
 	session, err := g.identify(r, rule)
-	if err == nil {
-		caller.Session = session
-		caller.Rights, err = session.Rights()
+	if err != nil {
+		return nobody, err
 	}
-	switch {
-	case errors.Is(err, errMonitor):
-		return nobody, http.StatusForbidden, err
-	case errors.Is(err, errNobody), errors.Is(err, errToken), errors.Is(err, access.ErrDenied):
-		return nobody, http.StatusUnauthorized, err
-	case err != nil:
-		return nobody, http.StatusServiceUnavailable, access.ErrStale
-	case !rule.allows(caller.Rights, r):
-		return nobody, http.StatusForbidden, fmt.Errorf("user %s may not do this; it needs %s", session.User(), rule.text)
+	warrant, err := session.Warrant()
+	if err != nil {
+		return nobody, err
 	}
-	return caller, 0, nil
+	if !rule.allows(warrant.Rights(), r) {
+		return nobody, forbidden{fmt.Errorf("user %s may not do this; it needs %s", session.User(), rule.text)}
+	}
+	return Caller{Rights: warrant.Rights(), Session: session, warrant: warrant}, nil
 }
 
 func (g *Router) identify(r *http.Request, rule Rule) (*access.Session, error) {

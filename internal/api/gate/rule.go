@@ -55,11 +55,12 @@ var verbs = map[access.Operation]string{
 	access.Describe: "Describe", access.DescribeConfigs: "DescribeConfigs", access.AlterConfigs: "AlterConfigs",
 }
 
-// A Caller is who sent a request, with their rights at its arrival. A handler
-// that streams follows changes with Session.Wait.
+// A Caller is who sent a request, with their rights at its arrival. Whatever
+// those allow is asked again before each commit, and before each part of the reply.
 type Caller struct {
 	*access.Rights
 	Session *access.Session // nil on a Public route
+	warrant *access.Warrant
 }
 
 type callerKey struct{}

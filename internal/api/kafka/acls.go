@@ -29,6 +29,7 @@ func filterOf(f kmsg.DeleteACLsRequestFilter) access.Filter {
 
 // manage does something with the newest users and ACLs, if who may.
 func (s *Server) manage(ctx context.Context, who *caller, op access.Operation, do func(context.Context) error) error {
+	who.nextChange()
 	if err := s.toManage(who, op); err != nil {
 		return err
 	}

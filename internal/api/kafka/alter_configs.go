@@ -46,7 +46,7 @@ func (s *Server) configure(ctx context.Context, who *caller, kind kmsg.ConfigRes
 	if kind != kmsg.ConfigResourceTypeTopic {
 		return cmp.Or[error](who.onCluster(access.AlterConfigs), errNotATopic)
 	}
-	return s.change(ctx, who.to(access.AlterConfigs), topicRef{name: name}, func(ctx context.Context, t *topic.Topic) error {
+	return s.change(ctx, who, access.AlterConfigs, topicRef{name: name}, func(ctx context.Context, t *topic.Topic) error {
 		guarded, err := s.cfg.Deleter.GuardRows(ctx, t, edit)
 		if err != nil || validateOnly {
 			return err

@@ -27,12 +27,12 @@ func served() []*api {
 		decoded(0, 5, (*Server).syncGroup),
 		decoded(0, 4, (*Server).heartbeat),
 		decoded(0, 5, (*Server).leaveGroup),
-		newAPI(kmsg.OffsetCommit, 0, 9, (*conn).answerOffsetCommit),
+		receipt(newAPI(kmsg.OffsetCommit, 0, 9, (*conn).answerOffsetCommit)),
 		newAPI(kmsg.OffsetFetch, 0, 9, (*conn).answerOffsetFetch),
-		decoded(0, 0, awaitDurable((*Server).offsetDelete)),
+		receipt(decoded(0, 0, awaitDurable((*Server).offsetDelete))),
 		decoded(0, 6, (*Server).describeGroups),
 		decoded(0, 5, (*Server).listGroups),
-		decoded(0, 2, awaitDurable((*Server).deleteGroups)),
+		receipt(decoded(0, 2, awaitDurable((*Server).deleteGroups))),
 		decoded(0, 1, (*Server).consumerGroupHeartbeat),
 		decoded(0, 1, (*Server).consumerGroupDescribe),
 
@@ -64,6 +64,7 @@ type api struct {
 	newest        int16
 	firstFlexible int16 // the version from which lengths are varints, and tags exist
 	appetite      appetite
+	isReceipt     bool            // see receipt
 	outlines      []codec.Outline // by version; Produce and Fetch are decoded by hand, and have none
 
 	// answer encodes the body of the reply. An error closes the connection.

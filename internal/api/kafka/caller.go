@@ -13,9 +13,10 @@ type caller struct {
 	clientID string
 	host     string
 	groups   *groupLink
-	rights   *access.Rights
-	quotas   *quota.Set // from which limits were found
-	limits   *limits    // nil if no quota applies
+	rights   *access.Rights  // its login's, for what outlives a request: see noted
+	warrant  *access.Warrant // of one request, or nil
+	quotas   *quota.Set      // from which limits were found
+	limits   *limits         // nil if no quota applies
 	// isUser says that the caller has logged in. Nodes do not, and nor does anybody in an open cluster.
 	isUser bool
 

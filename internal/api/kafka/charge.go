@@ -9,12 +9,17 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
-// charging returns the context for a request, in which what it stores counts as its sender's.
+// charging returns the context for a request, in which what it stores counts as its sender's,
+// and is committed only while the sender still has the right.
 func (c *conn) charging(who *caller) context.Context {
 	if c.login == nil {
 		return c.working
 	}
-	return limit.For(c.working, limit.Client{User: c.login.User(), ID: who.clientID})
+	ctx := limit.For(c.working, limit.Client{User: c.login.User(), ID: who.clientID})
+	if who.warrant == nil {
+		return ctx
+	}
+	return who.warrant.Guard(ctx)
 }
 
 // limitNewProducers refuses the batches that start a producer in a partition, once the user

@@ -156,7 +156,7 @@ func (c *conn) dateBatches(r *request) error {
 func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle func(*Server, context.Context, *caller, Req) Resp) *api {
 	var none Req
 	handle = awaitDurable(handle)
-	return newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
+	return receipt(newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
 		req, err := c.decode(r)
 		if err != nil {
 			return err
@@ -180,7 +180,7 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 			c.ownTopics = time.Now()
 		}
 		return c.respond(r, resp, out)
-	})
+	}))
 }
 
 // A staleVeto is asked before each commit of one request, since an absence can begin in the middle of it.

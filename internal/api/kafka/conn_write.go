@@ -76,12 +76,7 @@ func (c *conn) reply(r *request) {
 	}
 	out := c.out
 	start := out.beginFrame(r)
-	err := c.guarded(func() (err error) {
-		if err := c.begin(r); err != nil {
-			return err
-		}
-		return r.api.answer(c, r, out)
-	})
+	err := c.guarded(func() error { return c.answer(r, out, start) })
 	c.unanswered.Add(-1)
 	c.server.metrics.latency[r.api.key].Observe(time.Since(r.arrived).Seconds())
 	if err != nil || r.api.key == kmsg.Produce && r.produce.acks == 0 {
@@ -97,15 +92,6 @@ func (c *conn) reply(r *request) {
 		c.report(err)
 		c.abort()
 	}
-}
-
-// begin comes before a request is carried out. It may have waited behind others for longer than its rights lasted.
-func (c *conn) begin(r *request) (err error) {
-	if r.who, err = c.authorised(r.who); err != nil {
-		return err
-	}
-	r.who = c.withQuotas(r.who)
-	return nil
 }
 
 func (c *conn) flush() {

@@ -22,7 +22,7 @@ func (s *Server) createPartitions(ctx context.Context, who *caller, req *kmsg.Cr
 	resp := kmsg.NewPtrCreatePartitionsResponse()
 	for _, asked := range req.Topics {
 		answer := kmsg.CreatePartitionsResponseTopic{Topic: asked.Topic}
-		answer.ErrorCode, answer.ErrorMessage = explained(s.change(ctx, who.to(access.Alter), topicRef{name: asked.Topic}, func(ctx context.Context, t *topic.Topic) error {
+		answer.ErrorCode, answer.ErrorMessage = explained(s.change(ctx, who, access.Alter, topicRef{name: asked.Topic}, func(ctx context.Context, t *topic.Topic) error {
 			switch {
 			case times[asked.Topic] > 1:
 				return errRepeated

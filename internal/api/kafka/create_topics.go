@@ -40,6 +40,7 @@ func (s *Server) createTopics(ctx context.Context, who *caller, req *kmsg.Create
 	times := tally(req.Topics, func(t kmsg.CreateTopicsRequestTopic) string { return t.Topic })
 	resp := kmsg.NewPtrCreateTopicsResponse()
 	for _, asked := range req.Topics {
+		who.nextChange()
 		answer := kmsg.NewCreateTopicsResponseTopic()
 		answer.Topic = asked.Topic
 		var t *topic.Topic

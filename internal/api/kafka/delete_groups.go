@@ -14,6 +14,7 @@ import (
 func (s *Server) deleteGroups(ctx context.Context, who *caller, req *kmsg.DeleteGroupsRequest) *kmsg.DeleteGroupsResponse {
 	resp := new(kmsg.DeleteGroupsResponse)
 	for _, name := range req.Groups {
+		who.nextChange()
 		err := who.onGroup(access.Delete, name)
 		if err == nil {
 			err = who.groups.ordered(func(conn group.Connection) error { return s.cfg.Groups.Delete(ctx, name, conn) })

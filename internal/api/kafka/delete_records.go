@@ -25,7 +25,7 @@ func (s *Server) deleteRecords(ctx context.Context, who *caller, req *kmsg.Delet
 	resp := kmsg.NewPtrDeleteRecordsResponse()
 	for _, asked := range req.Topics {
 		seeks := make([]read.Seek, len(asked.Partitions))
-		failed := s.change(ctx, who.to(access.Delete), topicRef{name: asked.Topic}, func(ctx context.Context, t *topic.Topic) error {
+		failed := s.change(ctx, who, access.Delete, topicRef{name: asked.Topic}, func(ctx context.Context, t *topic.Topic) error {
 			return s.raiseStarts(ctx, t, asked.Partitions, seeks)
 		})
 		answer := kmsg.DeleteRecordsResponseTopic{Topic: asked.Topic}

@@ -41,7 +41,7 @@ func (s *Server) deleteTopics(ctx context.Context, who *caller, req *kmsg.Delete
 		case times[ref] > 1:
 			err = errRepeated
 		default:
-			err = s.change(ctx, who.to(access.Delete), ref, func(ctx context.Context, t *topic.Topic) error {
+			err = s.change(ctx, who, access.Delete, ref, func(ctx context.Context, t *topic.Topic) error {
 				answer.Topic, answer.TopicID = &t.Name, t.ID
 				return s.cfg.Topics.Delete(ctx, t.ID)
 			})
@@ -54,7 +54,9 @@ func (s *Server) deleteTopics(ctx context.Context, who *caller, req *kmsg.Delete
 
 // change calls do with the topic that ref names now. An older view could give
 // the id of a deleted topic that had the same name.
-func (s *Server) change(ctx context.Context, p permit, ref topicRef, do func(context.Context, *topic.Topic) error) error {
+func (s *Server) change(ctx context.Context, who *caller, op access.Operation, ref topicRef, do func(context.Context, *topic.Topic) error) error {
+	who.nextChange()
+	p := who.to(op)
 	if !ref.byID && p.check(ref.name) != nil { // before it costs the catalog a read
 		return errTopicDenied
 	}

@@ -42,6 +42,13 @@ type refusal struct {
 
 func (r refusal) Error() string { return r.message }
 
+func asRefusal(err error) (refusal, bool) {
+	if revoked, ok := errors.AsType[*access.RevokedError](err); ok {
+		return refusal{denials[revoked.Kind], revoked.Error()}, true
+	}
+	return errors.AsType[refusal](err)
+}
+
 var errorKinds = []struct {
 	cause error
 	kind  *kerr.Error
@@ -85,7 +92,7 @@ var errorKinds = []struct {
 
 // errorKind returns the Kafka error for err, which is not nil.
 func errorKind(err error) *kerr.Error {
-	if r, ok := errors.AsType[refusal](err); ok {
+	if r, ok := asRefusal(err); ok {
 		return r.kind
 	}
 	for _, known := range errorKinds {

@@ -61,7 +61,7 @@ func groupCode(err error) int16 {
 	if known, ok := errors.AsType[*kerr.Error](err); ok {
 		return known.Code
 	}
-	if refused, ok := errors.AsType[refusal](err); ok {
+	if refused, ok := asRefusal(err); ok {
 		return refused.kind.Code
 	}
 	return kerr.CoordinatorNotAvailable.Code

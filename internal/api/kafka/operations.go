@@ -26,7 +26,7 @@ func (who *caller) operations(asked bool, on access.Resource) (bits int32) {
 		return operationsNotGiven
 	}
 	for _, op := range operationsOn[on.Kind] {
-		if who.rights.Allows(op, on) {
+		if who.noted().Allows(op, on) {
 			bits |= 1 << op
 		}
 	}

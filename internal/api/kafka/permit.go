@@ -21,14 +21,14 @@ var (
 // The checks below return nil, or the error that Kafka gives.
 
 func (who *caller) onCluster(op access.Operation) error {
-	if !who.rights.Allows(op, access.Cluster) {
+	if !who.noted().Allows(op, access.Cluster) {
 		return errClusterDenied
 	}
 	return nil
 }
 
 func (who *caller) onGroup(op access.Operation, name string) error {
-	if !who.rights.Allows(op, access.Group(name)) {
+	if !who.noted().Allows(op, access.Group(name)) {
 		return kerr.GroupAuthorizationFailed
 	}
 	return nil
@@ -58,7 +58,7 @@ type permit struct {
 	known  map[string]bool // nil if answers are not remembered
 }
 
-func (who *caller) to(op access.Operation) permit { return permit{op: op, rights: who.rights} }
+func (who *caller) to(op access.Operation) permit { return permit{op: op, rights: who.noted()} }
 
 // renew returns the permit of a hot path, which remembers its answers until the rights change.
 func (p *permit) renew(who *caller, op access.Operation) permit {

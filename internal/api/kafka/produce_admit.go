@@ -48,6 +48,9 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 	}
 	c.charge(r, len(r.body)+grownBytes)
 	p.refuseKeyless()
+	if err := c.refuseRevoked(r); err != nil {
+		return err
+	}
 
 	p.applyTimestampRules(time.Now().UnixMilli())
 
@@ -63,6 +66,21 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 	// A client that keeps its broker after a refusal would only send the batch here again.
 	if c.client.FollowsLeaderChanges(r.version, r.who.clientID) {
 		c.order.protect(p, c.viewpoint(r))
+	}
+	return nil
+}
+
+// refuseRevoked comes after a Produce's waits for its quota, its topics and memory.
+func (c *conn) refuseRevoked(r *request) error {
+	who, err := c.authorised(r.who)
+	if err != nil || who == r.who {
+		return err
+	}
+	writable := c.writable.renew(who, access.Write)
+	for i := range r.produce.Batches {
+		if b := &r.produce.Batches[i]; b.Err == nil {
+			b.Err = writable.check(b.Topic.Name)
+		}
 	}
 	return nil
 }

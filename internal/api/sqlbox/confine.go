@@ -29,11 +29,11 @@ import (
 const relayDescriptor = 3
 
 // Start starts a program that will call Open, and relays its requests to the cluster that
-// cfg describes. The function that it returns is child.Wait.
-func Start(ctx context.Context, child *exec.Cmd, cfg query.Config) (wait func() error, _ error) {
+// cfg describes. wait is child.Wait. After that, mayShow is query.Relay's.
+func Start(ctx context.Context, child *exec.Cmd, cfg query.Config) (wait, mayShow func() error, _ error) {
 	ours, theirs, err := socketPair()
 	if err != nil {
-		return nil, fmt.Errorf("connecting to the query's process: %w", err)
+		return nil, nil, fmt.Errorf("connecting to the query's process: %w", err)
 	}
 	defer theirs.Close()
 	child.ExtraFiles = append([]*os.File{theirs}, child.ExtraFiles...)
@@ -42,17 +42,19 @@ func Start(ctx context.Context, child *exec.Cmd, cfg query.Config) (wait func() 
 		child.Env = []string{} // nil would mean all of ours
 	}
 	if err := child.Start(); err != nil {
-		return nil, errors.Join(err, ours.Close())
+		return nil, nil, errors.Join(err, ours.Close())
 	}
 
-	ctx, stop := context.WithCancel(ctx)
+	running, stop := context.WithCancel(ctx)
 	var relaying sync.WaitGroup
-	relaying.Go(func() { query.Relay(ctx, ours, cfg) })
-	return func() error {
+	var confirm func(context.Context) error
+	relaying.Go(func() { confirm = query.Relay(running, ours, cfg) })
+	wait = func() error {
 		defer relaying.Wait()
 		defer stop()
 		return child.Wait()
-	}, nil
+	}
+	return wait, func() error { return confirm(ctx) }, nil
 }
 
 func socketPair() (ours net.Conn, theirs *os.File, _ error) {

@@ -7,6 +7,7 @@
 package sqlbox
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -196,14 +197,19 @@ func (s *server) run(ctx context.Context, j job, authorization string) (_ []byte
 	if err != nil {
 		return nil, err
 	}
-	wait, err := Start(ctx, worker, query.Config{Catalog: s.Broker, Authorization: authorization, DialTLS: s.DialTLS})
+	wait, mayShow, err := Start(ctx, worker, query.Config{Catalog: s.Broker, Authorization: authorization, DialTLS: s.DialTLS})
 	if err != nil {
 		return nil, err
 	}
 	watching.Go(func() { watchDisk(ctx, worker.Process.Pid, j.Dir, j.Limits.DiskBytes, stop) })
 	watching.Go(func() { watchProcess(ctx, worker.Process.Pid, j.Limits.MemoryBytes, stop) })
 	_ = json.NewEncoder(stdin).Encode(j) // wait tells of a worker that died first
-	switch err := wait(); {
+	err = wait()
+	// An error can quote the data too.
+	if withheld := mayShow(); withheld != nil {
+		return nil, cmp.Or(context.Cause(ctx), withheld)
+	}
+	switch {
 	case err == nil:
 		return answer, nil
 	case ctx.Err() != nil:

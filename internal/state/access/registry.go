@@ -1,7 +1,8 @@
 // Package access keeps a cluster's users and ACLs, and decides who may do what.
 //
 // A caller logs in and gets a Session. Before each request the Session gives
-// the caller's Rights as they are now, without I/O.
+// the caller's Rights as they are now, without I/O. A Warrant asks for them
+// again before the request commits or answers.
 //
 // A nil *Registry is an open cluster: Secured is false, and every login gives a
 // Session that may do everything.

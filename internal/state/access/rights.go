@@ -11,6 +11,10 @@ import (
 type Rights struct {
 	super bool
 	acls  []ACL // those for this user and host
+
+	// A Warrant's Rights are a copy of its Session's, and tell it what they allow.
+	warrant *Warrant
+	source  *Rights
 }
 
 // everything is the Rights of every caller of an open cluster.
@@ -32,6 +36,9 @@ func (r *Rights) Allows(op Operation, on Resource) bool {
 			}
 			allowed = true
 		}
+	}
+	if allowed && r.warrant != nil {
+		r.warrant.note(use{op, on.Kind, on.Name})
 	}
 	return allowed
 }

@@ -176,7 +176,7 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 		}
 		// The veto comes second, so that it has the last word on the incarnation that is compared.
 		sent := standing{c.stored.Load(), catalog.Revision(c.verifiedMove.Load()), c.doubts.trusted(), c.doubts.countAbsences()}
-		if err := vetoed(ctx); err != nil {
+		if err := Vetoed(ctx); err != nil {
 			return catalog.Result{}, err
 		}
 		txn.If = append(c.guard(sent, oldest), own...)

@@ -121,7 +121,7 @@ func (c *Cluster) unlessLapsed(outer context.Context) context.Context {
 		if c.doubts.hasLapsed() {
 			return errLapsed
 		}
-		return vetoed(outer)
+		return nil
 	})
 }
 

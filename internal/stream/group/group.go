@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/membership"
@@ -138,7 +139,12 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	var answers []error
 	for rest = batch; len(rest) > 0 && !g.deleting; rest = rest[1:] {
 		if k := rest[0]; k.ctx.Err() == nil {
-			if err := k.run(g, now); err != errLater {
+			// The group is saved under a context of its own, so a caller's veto is asked here.
+			err := cluster.Vetoed(k.ctx)
+			if err == nil {
+				err = k.run(g, now)
+			}
+			if err != errLater {
 				answered = append(answered, k)
 				answers = append(answers, err)
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -31,13 +32,15 @@ type Queue struct {
 
 // A line is the calls for one topic. Whoever has the turn writes for the whole group.
 type line struct {
-	turn  chan struct{}
-	open  *group // which new calls join
-	users int    // calls, and a rest
+	turn chan struct{}
+	// open has the group that each user's new calls join. A commit checks only the rights of the caller who makes it.
+	open  map[string]*group
+	users int // calls, and a rest
 }
 
 // A group is calls that are written together. Its starts stop changing once it is not open.
 type group struct {
+	user    string
 	starts  map[int32]record.Offset
 	written chan struct{}
 }
@@ -49,7 +52,7 @@ func NewQueue(deleter Deleter) *Queue {
 
 // DeleteRecords is like the Deleter's, but for ErrOnlyCompacted. After an error the starts may still be raised.
 func (q *Queue) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32]record.Offset) error {
-	l, g := q.join(id, starts)
+	l, g := q.join(id, limit.ClientOf(ctx).User, starts)
 	select {
 	case l.turn <- struct{}{}:
 	case <-g.written:
@@ -75,22 +78,24 @@ func (q *Queue) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32
 	return nil
 }
 
-func (q *Queue) join(id topic.ID, starts map[int32]record.Offset) (*line, *group) {
+func (q *Queue) join(id topic.ID, user string, starts map[int32]record.Offset) (*line, *group) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.lines[id]
 	if l == nil {
-		l = &line{turn: make(chan struct{}, 1)}
+		l = &line{turn: make(chan struct{}, 1), open: map[string]*group{}}
 		q.lines[id] = l
 	}
-	if l.open == nil {
-		l.open = &group{starts: map[int32]record.Offset{}, written: make(chan struct{})}
+	g := l.open[user]
+	if g == nil {
+		g = &group{user: user, starts: map[int32]record.Offset{}, written: make(chan struct{})}
+		l.open[user] = g
 	}
 	for partition, start := range starts {
-		l.open.starts[partition] = max(l.open.starts[partition], start)
+		g.starts[partition] = max(g.starts[partition], start)
 	}
 	l.users++
-	return l, l.open
+	return l, g
 }
 
 func (q *Queue) leave(id topic.ID, l *line) {
@@ -110,8 +115,8 @@ func (q *Queue) write(ctx context.Context, id topic.ID, l *line, g *group) error
 	default:
 	}
 	q.mu.Lock()
-	if l.open == g {
-		l.open = nil
+	if l.open[g.user] == g {
+		delete(l.open, g.user)
 	}
 	q.mu.Unlock()
 

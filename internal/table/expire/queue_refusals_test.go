@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/expire"
@@ -50,5 +52,34 @@ func TestDeleteRecordsSparesATopicThatBecomesCompactedMeanwhile(t *testing.T) {
 			config[topic.CleanupPolicy] = topic.PolicyCompact
 			return nil
 		}))
+	})
+}
+
+func TestAVetoedDeleteRecordsDoesNotRideOnAnotherUsers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := tabletest.New(t, time.Hour)
+		orders := w.Create("orders", 3)
+		w.Produce(orders)
+		queue, release := heldQueue(t, w)
+		revoked := errors.New("revoked")
+		ann := limit.For(t.Context(), limit.Client{User: "ann"})
+		bob := cluster.WithVeto(limit.For(t.Context(), limit.Client{User: "bob"}), func(context.Context) error { return revoked })
+
+		// The first call has the turn, so the other two wait together.
+		var calls sync.WaitGroup
+		var errs [3]error
+		for i, ctx := range []context.Context{ann, bob, ann} {
+			calls.Go(func() { errs[i] = queue.DeleteRecords(ctx, orders.ID, map[int32]record.Offset{int32(i): 1}) })
+			synctest.Wait()
+		}
+		release()
+		calls.Wait()
+
+		deleter := expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: index.NewReader(w.Store, 1<<20)}
+		starts, err := deleter.DeleteRecords(t.Context(), orders.ID, nil)
+		w.Must(err)
+		if errs != [3]error{nil, revoked, nil} || starts.At(0) != 1 || starts.At(1) != 0 || starts.At(2) != 1 {
+			t.Errorf("the calls returned %v, and the starts are %v", errs, starts)
+		}
 	})
 }

@@ -211,8 +211,12 @@ func (c *restCatalog) get(ctx context.Context, path string, reply any) error {
 	if c.relay != nil {
 		return c.relay.get(ctx, path, reply)
 	}
+	return c.ask(ctx, http.MethodGet, path, reply)
+}
+
+func (c *restCatalog) ask(ctx context.Context, method, path string, reply any) error {
 	for attempt := 1; ; attempt++ {
-		again, err := c.try(ctx, path, reply)
+		again, err := c.try(ctx, method, path, reply)
 		if !again || attempt == requestAttempts {
 			return err
 		}
@@ -224,10 +228,10 @@ func (c *restCatalog) get(ctx context.Context, path string, reply any) error {
 	}
 }
 
-func (c *restCatalog) try(ctx context.Context, path string, reply any) (again bool, _ error) {
+func (c *restCatalog) try(ctx context.Context, method, path string, reply any) (again bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+"/v1/namespaces/"+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, c.url+"/v1/namespaces/"+path, nil)
 	if err != nil {
 		return false, err
 	}
@@ -239,6 +243,9 @@ func (c *restCatalog) try(ctx context.Context, path string, reply any) (again bo
 		return true, fmt.Errorf("cannot reach the catalog; see whether the cluster is running, with `tarn status`: %w", err)
 	}
 	defer response.Body.Close()
+	if method == http.MethodHead && response.StatusCode == http.StatusNoContent {
+		return false, nil
+	}
 	if response.StatusCode == http.StatusOK {
 		if err := json.NewDecoder(response.Body).Decode(reply); err != nil {
 			return true, fmt.Errorf("reading the catalog's answer: %w", err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -37,12 +38,15 @@ type relay struct {
 
 	mu     sync.Mutex
 	stores map[string]objstore.Store // by the location of each table that was loaded
+	loaded map[string]bool           // those tables' paths in the catalog
 }
 
 // Relay serves the Engine that has the other end of conn as its Config.Relay, until
 // ctx ends. Of cfg it uses Catalog, Authorization and DialTLS.
-func Relay(ctx context.Context, conn net.Conn, cfg Config) {
-	r := &relay{catalog: newRESTCatalog(cfg), stores: map[string]objstore.Store{}}
+//
+// A query may outlast its user's rights. Call mayShow before its answer, or its error, is shown.
+func Relay(ctx context.Context, conn net.Conn, cfg Config) (mayShow func(context.Context) error) {
+	r := &relay{catalog: newRESTCatalog(cfg), stores: map[string]objstore.Store{}, loaded: map[string]bool{}}
 	defer r.catalog.transport.CloseIdleConnections()
 
 	routes := http.NewServeMux()
@@ -52,6 +56,23 @@ func Relay(ctx context.Context, conn net.Conn, cfg Config) {
 	server := http.Server{Handler: routes, Protocols: plainHTTP2(), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: relayedAtOnce}}
 	defer server.Close()
 	_ = server.Serve(&oneConn{conn: conn, done: ctx.Done()}) // it fails only when ctx ends
+	return r.mayShow
+}
+
+func (r *relay) mayShow(ctx context.Context) error {
+	if r.catalog.authorization == "" {
+		return nil // the cluster is open
+	}
+	defer r.catalog.transport.CloseIdleConnections()
+	r.mu.Lock()
+	paths := maps.Clone(r.loaded)
+	r.mu.Unlock()
+	for path := range paths {
+		if err := r.catalog.ask(ctx, http.MethodHead, path, nil); err != nil {
+			return fmt.Errorf("the answer is withheld, since the catalog no longer confirms that you may read all its tables: %w", err)
+		}
+	}
+	return nil
 }
 
 func plainHTTP2() *http.Protocols {
@@ -133,6 +154,7 @@ func (r *relay) load(request *http.Request) ([]byte, error) {
 	}
 	r.mu.Lock()
 	r.stores[metadata.Location] = store
+	r.loaded[path] = true
 	r.mu.Unlock()
 	return json.Marshal(struct{ Metadata json.RawMessage }{reply.Metadata})
 }

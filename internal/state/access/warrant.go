@@ -1,0 +1,106 @@
+package access
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+)
+
+// A Warrant is what one request has been allowed. A request may last long, so its Rights
+// note every "yes" that they give, and Check asks for each again before anything is done or shown.
+// A handler thus needs no second look of its own. It is safe for concurrent use.
+type Warrant struct {
+	session *Session
+
+	mu     sync.Mutex
+	rights *Rights
+	used   []use
+	// Invariant: checked allows used[:sound].
+	checked *Rights
+	sound   int
+}
+
+// A use is a right on which a request relies.
+type use struct {
+	op   Operation
+	kind Kind
+	name string
+}
+
+// A RevokedError says that a request has lost a right on which it relied.
+type RevokedError struct {
+	Kind Kind // of the resource
+}
+
+func (*RevokedError) Error() string {
+	return "a right that this request needs was revoked while it was under way"
+}
+
+// Warrant begins a request. It fails as Rights does.
+func (s *Session) Warrant() (*Warrant, error) {
+	w := &Warrant{session: s}
+	return w, w.Renew()
+}
+
+// Renew begins a part of the request that does not rest on the parts before it. It takes
+// the Rights of this moment, and forgets those that were used. If it fails, nothing changes.
+func (w *Warrant) Renew() error {
+	now, err := w.session.Rights()
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.rights = &Rights{super: now.super, acls: now.acls, warrant: w, source: now}
+	w.used = nil
+	w.sound = 0
+	return nil
+}
+
+// Rights returns those of the last Renew, so that a handler which asks twice gets one answer.
+// They must not outlive the request.
+func (w *Warrant) Rights() *Rights {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.rights
+}
+
+func (w *Warrant) note(u use) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// A topic is often asked about once for each of its partitions.
+	if n := len(w.used); n == 0 || w.used[n-1] != u {
+		w.used = append(w.used, u)
+	}
+}
+
+// Check returns nil if the user still has every right that the request has used.
+// Otherwise it returns a *RevokedError, or fails as Session.Rights does.
+func (w *Warrant) Check() error {
+	now, err := w.session.Rights()
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now == w.rights.source {
+		return nil
+	}
+	if now != w.checked {
+		w.checked = now
+		w.sound = 0
+	}
+	for _, u := range w.used[w.sound:] {
+		if !now.Allows(u.op, Resource{u.kind, u.name}) {
+			return &RevokedError{u.kind}
+		}
+		w.sound++
+	}
+	return nil
+}
+
+// Guard returns a context under which no commit is sent unless Check passes.
+func (w *Warrant) Guard(ctx context.Context) context.Context {
+	return cluster.WithVeto(ctx, func(context.Context) error { return w.Check() })
+}
