@@ -98,6 +98,8 @@ type cache struct {
 	loading int
 	// reserved is the bytes that are being preloaded. Their units may be evicted meanwhile.
 	reserved int
+	// lent is the part of the budget that waiting fetches have. See aside.go.
+	lent int
 }
 
 func newCache(r *Reader, name string, budget, maxLoads int) *cache {
@@ -121,7 +123,7 @@ func newCache(r *Reader, name string, budget, maxLoads int) *cache {
 	}, func() float64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return float64(c.bytesFrom(free))
+		return float64(c.bytesFrom(free) + c.lent)
 	})
 	return c
 }
@@ -130,7 +132,7 @@ func newCache(r *Reader, name string, budget, maxLoads int) *cache {
 func (c *cache) insert(key unitKey, data *content, bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.bytesFrom(ahead)+bytes <= c.budget {
+	if c.bytesFrom(ahead)+bytes <= c.room() {
 		c.add(key, bytes).content.Store(data)
 	}
 }
@@ -140,7 +142,7 @@ func (c *cache) insert(key unitKey, data *content, bytes int) {
 func (c *cache) reserve(key unitKey, bytes int) *unit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	full := c.bytesFrom(ahead)+bytes > c.budget || c.reserved+bytes > c.budget/4
+	full := c.bytesFrom(ahead)+bytes > c.room() || c.reserved+bytes > c.budget/4
 	if full || c.units[key] != nil {
 		return nil
 	}
@@ -216,7 +218,7 @@ func (c *cache) ask(p *piece, d demand, now time.Time) (*content, failure) {
 // insist is ask for a needed piece, which may evict needed units that have had claimLife to be read.
 func (c *cache) insist(p *piece, who claimant, now time.Time) (*content, failure) {
 	c.mu.Lock()
-	for e := c.queues[needed].Front(); e != nil && c.units[p.key()] == nil && c.bytes[needed]+p.unitBytes() > c.budget; {
+	for e := c.queues[needed].Front(); e != nil && c.units[p.key()] == nil && c.bytes[needed]+p.unitBytes() > c.room(); {
 		u := e.Value.(*unit)
 		e = e.Next()
 		if now.Sub(u.added) > claimLife && u.content.Load() != nil {
@@ -230,7 +232,7 @@ func (c *cache) insist(p *piece, who claimant, now time.Time) (*content, failure
 // admit leaves a quarter of the cache to needed units, so that they seldom have
 // to evict what was loaded ahead.
 func (c *cache) admit(p *piece, rank rank, now time.Time) *unit {
-	bytes, budget, maxLoads := p.unitBytes(), c.budget, c.maxLoads
+	bytes, budget, maxLoads := p.unitBytes(), c.room(), c.maxLoads
 	if rank == ahead {
 		budget, maxLoads = budget*3/4, maxLoads*3/4
 	}
@@ -304,13 +306,38 @@ func (c *cache) bytesFrom(lowest rank) (sum int) {
 	return sum
 }
 
-// add makes room for a unit that has been found to deserve it.
-func (c *cache) add(key unitKey, bytes int) *unit {
+// room returns the part of the budget that is for units.
+func (c *cache) room() int { return c.budget - c.lent }
+
+// lend takes bytes out of the budget, and reports whether it has. Up to a quarter may be lent.
+func (c *cache) lend(bytes int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lent+bytes > c.budget/4 {
+		return false
+	}
+	c.makeRoom(bytes)
+	c.lent += bytes
+	return true
+}
+
+func (c *cache) repay(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lent -= bytes
+}
+
+func (c *cache) makeRoom(bytes int) {
 	for rank := range int(needed) {
-		for c.bytesFrom(free)+bytes > c.budget && c.oldest(rank) != nil {
+		for c.bytesFrom(free)+bytes > c.room() && c.oldest(rank) != nil {
 			c.evict(c.oldest(rank))
 		}
 	}
+}
+
+// add makes room for a unit that has been found to deserve it.
+func (c *cache) add(key unitKey, bytes int) *unit {
+	c.makeRoom(bytes)
 	u := &unit{key: key, bytes: bytes, added: time.Now(), touched: time.Now()}
 	u.place = c.queues[free].PushBack(u)
 	c.units[key] = u

@@ -26,5 +26,21 @@ func (w *walk) nextEntries(window window) window {
 	if w.mayBeCompacted(first.arrived, w.now) || w.mayBeCompacted(time.UnixMilli(first.TimeMs), w.now) {
 		return nil
 	}
+	w.goBy(first.arrived)
+	w.goBy(time.UnixMilli(first.TimeMs))
 	return entries
+}
+
+func (w *walk) goBy(known time.Time) {
+	if w.known.IsZero() || known.Before(w.known) {
+		w.known = known
+	}
+}
+
+// answerWhileFresh ends the wait before events that are set aside get too old to serve.
+func (f *fetch) answerWhileFresh(t *topic.Topic, known time.Time) {
+	by := known.Add(topic.CompactedFreshness)
+	if t.Config.Compacts() && (f.answerBy.IsZero() || by.Before(f.answerBy)) {
+		f.answerBy = by
+	}
 }

@@ -23,6 +23,8 @@ const (
 	// overCollection is how many times its reply a fetch may collect, to share that among
 	// its partitions. Beyond it each gets one batch, whatever its own limit.
 	overCollection = 4
+	// startsRecheck is how long a fetch may wait before it looks at the starts and the topics again.
+	startsRecheck = time.Second
 	// maxShutOut bounds the loads for which a fetch makes way at a time.
 	maxShutOut = 16
 )
@@ -95,17 +97,22 @@ func placeOf(t *topic.Topic, partition int32) place {
 func (p place) claimant() claimant { return claimant(p.lane)*lane.Slots + claimant(p.slot) }
 
 // Fetch fills wants, waiting until there are MinBytes, an error or MaxWait.
-// What a replay has been charged for (pace.go) is returned at once.
+// What a replay has been charged for (pace.go) is returned at once, and so is what cannot be set aside (aside.go).
 func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limits) {
 	began := time.Now()
 	f := r.newFetch(wants)
 	f.mostBytes = overCollection * max(limits.MaxBytes, limits.MinBytes)
 	defer f.close()
 	r.archive.fillStarts(ctx, wants)
+	startsRead := time.Now()
 	f.confirm(ctx)
 
 	var timer *time.Timer
 	for {
+		if time.Since(startsRead) >= startsRecheck {
+			r.archive.fillStarts(ctx, wants)
+			startsRead = time.Now()
+		}
 		// This comes before collect, so that a load which ends during it is not missed.
 		loaded := r.loaded.next()
 		f.collect()
@@ -117,6 +124,9 @@ func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limit
 			wait = max(wait, loadPatience)
 		}
 		wait -= time.Since(began)
+		if !f.answerBy.IsZero() {
+			wait = min(wait, time.Until(f.answerBy))
+		}
 
 		enough := f.bytes >= max(limits.MinBytes, 1)
 		// A fetch that asks for no minimum waits only for events that are on their way.
@@ -126,6 +136,12 @@ func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limit
 		charged := f.paid > 0
 		if enough || nothingComing || expired || charged || f.failed {
 			break
+		}
+		if !f.setAside() {
+			break
+		}
+		if f.asideBytes > 0 {
+			wait = min(wait, startsRecheck) // starts are kept fresh only while they are asked for
 		}
 
 		if timer == nil {
@@ -143,6 +159,10 @@ func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limit
 		case <-timer.C:
 		case <-ctx.Done():
 		}
+	}
+	if f.asideBytes > 0 {
+		r.archive.fillStarts(ctx, wants)
+		f.takeBack()
 	}
 	f.markHoles()
 	served := share(wants, limits.MaxBytes)
@@ -163,9 +183,15 @@ type fetch struct {
 
 	mostBytes int // to collect
 
+	// See aside.go.
+	asides     []aside // parallel to wants, or nil
+	asideBytes int
+	borrowed   int       // from the replay cache
+	answerBy   time.Time // if not zero: see answerWhileFresh
+
 	// Of the last collect.
 	now       time.Time
-	bytes     int
+	bytes     int // with those that are set aside
 	paid      int // bytes, to the pace
 	loading   bool
 	expecting bool // a block that is being preloaded
@@ -187,7 +213,8 @@ type cursor struct {
 	follower    *follower
 	lane        *laneUse
 	slot        lane.Slot
-	from        record.Offset // the wanted offset, or the end of a hole that is known to be there
+	from        record.Offset // the wanted offset, or the end of the holes and the batches set aside that follow it
+	known       time.Time     // see walk.known
 	lookedAhead bool
 	replaying   bool
 }
@@ -246,6 +273,9 @@ func (f *fetch) use(id lane.ID) *laneUse {
 }
 
 func (f *fetch) close() {
+	if f.borrowed > 0 {
+		f.r.replay.repay(f.borrowed)
+	}
 	now := time.Now()
 	for _, use := range f.lanes {
 		use.follower.unsubscribe(f.wake, now)
@@ -294,7 +324,7 @@ func (f *fetch) confirm(ctx context.Context) {
 // It begins at a different want each time, so that all get a turn at the cache.
 func (f *fetch) collect() {
 	f.now = time.Now()
-	f.bytes = 0
+	f.bytes = f.asideBytes
 	f.loading = false
 	f.expecting = false
 	f.claimed = f.claimed[:0]
@@ -334,11 +364,13 @@ func (f *fetch) collectOne(i int) {
 		w.HighWatermark = max(w.HighWatermark, c.from) // a plan can know more than the window does
 	}
 	ready := c.follower.ready.Load()
+	aside := f.asideOf(i)
 	switch {
 	case w.Offset < w.LogStartOffset || w.Offset > w.HighWatermark:
 		w.Err = ErrOutOfRange
 	case w.Offset == w.HighWatermark && c.follower.band.lost.Load():
 		w.Err = errCutOff
+	case aside != nil && aside.closed:
 	case c.from >= w.HighWatermark:
 		c.follower.noteTailed(c.slot)
 	case ready != nil && c.from == ready.Runs[c.slot].End:
@@ -347,8 +379,13 @@ func (f *fetch) collectOne(i int) {
 	default:
 		walk := walk{fetch: f, index: i, want: w, ready: ready, from: c.from, next: c.from, covered: c.from, lookedAhead: c.lookedAhead}
 		walk.place = place{w.Topic, w.Partition, c.follower.id, c.slot}
-		walk.run(window)
+		if aside == nil {
+			walk.run(window)
+		} else {
+			walk.runAfter(aside, window)
+		}
 		c.from = walk.from
+		c.known = walk.known
 		c.lookedAhead = c.lookedAhead || walk.aheadPieces > 1
 	}
 }
@@ -368,7 +405,7 @@ func (f *fetch) markHoles() {
 // inHole reports whether a want has got past a hole, and to no event.
 func (f *fetch) inHole(i int) bool {
 	w := &f.wants[i]
-	return w.Err == nil && len(w.Batches) == 0 && f.cursors[i].from > w.Offset
+	return w.Err == nil && len(w.Batches) == 0 && f.cursors[i].from > w.Offset && f.asideOf(i) == nil
 }
 
 func (f *fetch) anyInHole() bool {

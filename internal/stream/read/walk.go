@@ -36,7 +36,10 @@ type walk struct {
 	// brieflyBehind exempts table files from the pace.
 	brieflyBehind bool
 
-	from    record.Offset // the offsets from the wanted one up to here are holes
+	// known is the date of the oldest entry or plan that the walk has gone by. See compacted.go.
+	known time.Time
+
+	from    record.Offset // the offsets from the wanted one up to here are holes, or set aside
 	covered record.Offset // the answer has every event up to here
 	next    record.Offset // the first offset that no piece has covered
 	taken   int           // bytes
@@ -145,6 +148,7 @@ func (w *walk) throughPlan(window window) {
 
 // throughPieces reports whether the walk came to the end of the plan.
 func (w *walk) throughPieces(plan *plan) bool {
+	w.goBy(plan.madeAt)
 	pieces := plan.from(w.next)
 	if !w.lookedAhead {
 		w.expectPages(pieces)
