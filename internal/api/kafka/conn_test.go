@@ -12,6 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+
+	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 func (f *fixture) expectServing() {
@@ -261,7 +263,7 @@ func TestBatchesAreChargedWhatTheySwellTo(t *testing.T) {
 	built := 0
 	f.log.locked(func() {
 		key, _ := f.log.partition(f.topic, 0)
-		built = batchBytes(f.log.batches[key])
+		built = read.SizeOf(f.log.batches[key])
 	})
 	if charged := int(f.produced.used.Load() + f.inflated.used.Load()); charged < built {
 		t.Errorf("%d bytes are charged for %d", charged, built)

@@ -1,13 +1,14 @@
 package kafka
 
 import (
-	"bufio"
 	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 )
 
 const (
@@ -69,18 +70,41 @@ func (s patientSocket) Write(record []byte) (written int, err error) {
 	return written, err
 }
 
-var recordBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytes) }}
+var recordBuffers = sync.Pool{New: func() any { return new([recordBytes]byte) }}
 
 // write joins small pieces, each of which would be a record and a system call.
-func (s *sealed) write(pieces net.Buffers) error {
+func (s *sealed) write(out *codec.Encoder) error {
 	s.reply.Store(&progress{began: time.Now()})
 	defer s.reply.Store(nil)
-	joined := recordBuffers.Get().(*bufio.Writer)
-	defer recordBuffers.Put(joined)
-	defer joined.Reset(nil)
-	joined.Reset(s.Conn)
-	for _, piece := range pieces {
-		joined.Write(piece) // Flush reports its error
+	record := recordBuffers.Get().(*[recordBytes]byte)
+	defer recordBuffers.Put(record)
+
+	var mu sync.Mutex // guards out and pieces
+	pieces := out.Pieces()
+	if out.Shares() {
+		// One record may take as long as the client likes, so this cannot wait for the next.
+		detached := make(chan struct{})
+		slow := time.AfterFunc(stallCheck, func() {
+			defer close(detached)
+			mu.Lock()
+			defer mu.Unlock()
+			out.Detach()
+		})
+		defer func() {
+			if !slow.Stop() {
+				<-detached
+			}
+		}()
 	}
-	return joined.Flush()
+	for {
+		mu.Lock()
+		n, _ := pieces.Read(record[:]) // its only error is the end
+		mu.Unlock()
+		if n == 0 {
+			return nil
+		}
+		if _, err := s.Write(record[:n]); err != nil {
+			return err
+		}
+	}
 }

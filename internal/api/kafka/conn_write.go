@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"errors"
+	"os"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -123,12 +125,17 @@ func (c *conn) write(out *encoder) error {
 	if zoneBytes := c.zoneBytes.Load(); zoneBytes != nil {
 		(*zoneBytes).Add(float64(size))
 	}
-	pieces := out.Pieces()
+	// A reply is charged for its own bytes, but shares the cache's whole blocks. It may do so only for stallCheck.
 	if c.sealed != nil {
-		return c.sealed.write(*pieces)
+		return c.sealed.write(&out.Encoder)
 	}
+	pieces := out.Pieces()
 	return c.transfer(func(deadline time.Time) (int64, error) {
 		c.socket.SetWriteDeadline(deadline)
-		return pieces.WriteTo(c.socket)
+		n, err := pieces.WriteTo(c.socket)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			out.Detach()
+		}
+		return n, err
 	})
 }

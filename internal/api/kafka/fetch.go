@@ -242,7 +242,7 @@ func (c *conn) payForFetched(r *request, f *fetchCall) (paid int) {
 
 func (f *fetchCall) foundBytes() (size int) {
 	for i := range f.wants {
-		size += batchBytes(f.wants[i].Batches)
+		size += read.SizeOf(f.wants[i].Batches)
 	}
 	return size
 }
@@ -305,7 +305,7 @@ func (c *conn) read(f *fetchCall, out *encoder) (err error) {
 	if err != nil {
 		return err
 	}
-	f.limits = read.Limits{MaxBytes: size}
+	f.limits = read.Limits{MaxBytes: size, MarkAtOnce: f.limits.MarkAtOnce}
 	c.poll(f)
 	return nil
 }
@@ -325,11 +325,4 @@ func (c *conn) poll(f *fetchCall) {
 			f.wants[i].Err = errLeaving
 		}
 	}
-}
-
-func batchBytes(batches []read.Shifted) (size int) {
-	for i := range batches {
-		size += len(batches[i].Built)
-	}
-	return size
 }

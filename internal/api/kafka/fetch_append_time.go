@@ -16,10 +16,10 @@ func (f *fetchCall) markAppendTimes() {
 		if w.Err != nil || len(w.Batches) == 0 || !w.Topic.Config.UsesAppendTime() {
 			continue
 		}
-		found := batchBytes(w.Batches)
+		found := read.SizeOf(w.Batches)
 		growth := max(0, min(spare, w.MaxBytes-found))
 		w.Batches, w.Err = asAppendTime(w, found+growth)
-		spare -= batchBytes(w.Batches) - found
+		spare -= read.SizeOf(w.Batches) - found
 	}
 }
 

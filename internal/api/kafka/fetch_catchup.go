@@ -68,7 +68,7 @@ func (c *catchUp) widen(f *fetchCall) *read.PartitionFetch {
 // join makes one batch of what a widened want has got.
 func (c *catchUp) join(w *read.PartitionFetch) {
 	if crowded := w.Join(defaultPartitionBytes); crowded {
-		c.earned = batchBytes(w.Batches) // more would be read only to be dropped
+		c.earned = read.SizeOf(w.Batches) // more would be read only to be dropped
 	}
 }
 
@@ -90,7 +90,7 @@ func (c *catchUp) note(f *fetchCall) {
 	c.cell = cellOf(latest)
 	c.next = latest.Next()
 	c.earned = max(c.earned, defaultPartitionBytes)
-	c.others = f.foundBytes() - batchBytes(latest.Batches)
+	c.others = f.foundBytes() - read.SizeOf(latest.Batches)
 	c.replied = time.Now()
 }
 

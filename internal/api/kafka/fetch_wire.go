@@ -146,7 +146,7 @@ func encodeFetched(out *encoder, version int16, w *read.PartitionFetch) {
 	if version >= 11 {
 		out.Int32(replica)
 	}
-	out.Length(batchBytes(w.Batches))
+	out.Length(read.SizeOf(w.Batches))
 	for i := range w.Batches {
 		// A batch begins with its first offset, which its checksum leaves out.
 		b := &w.Batches[i]

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"net"
@@ -64,7 +65,7 @@ func (e *Encoder) Reserve(bytes int) {
 	}
 }
 
-// Cost is the memory that the output keeps alive.
+// Cost is the memory that the output takes. See Detach.
 func (e *Encoder) Cost() int { return cap(e.buf) + e.sharedBytes }
 
 // Size is the length of the output.
@@ -100,6 +101,20 @@ func (e *Encoder) Pieces() *net.Buffers {
 	e.vector = append(e.vector, e.buf[from:])
 	e.unsent = e.vector
 	return &e.unsent
+}
+
+// Shares reports whether the output has pieces that lie elsewhere.
+func (e *Encoder) Shares() bool { return len(e.shared) > 0 }
+
+// Detach replaces what is left of Pieces with a copy, and lets go of all else.
+// A shared piece keeps the whole of what it is a part of in memory, which may be far more than Cost.
+func (e *Encoder) Detach() {
+	if !e.Shares() {
+		return
+	}
+	rest := bytes.Join(e.unsent, nil)
+	e.Reset()
+	e.unsent = net.Buffers{rest}
 }
 
 // Unshared returns the output, if nothing has been shared.
