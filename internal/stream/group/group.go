@@ -144,7 +144,7 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 			if err == nil {
 				err = k.run(g, now)
 			}
-			if err != errLater {
+			if !errors.Is(err, errLater) {
 				answered = append(answered, k)
 				answers = append(answers, err)
 			}

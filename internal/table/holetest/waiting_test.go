@@ -33,7 +33,9 @@ func (s *scene) pollThroughChanges() {
 	r := read.New(read.Config{Catalog: link, Store: s.Store, Topics: s.Topics, Logger: s.Logger})
 	s.tasks.Go(func() { r.Run(s.ctx) })
 	var polling sync.WaitGroup
-	polling.Go(func() { r.Fetch(s.ctx, wants, read.Limits{MinBytes: 1 << 20, MaxBytes: 1 << 20, MaxWait: 10 * time.Minute}) })
+	polling.Go(func() {
+		r.Fetch(s.ctx, wants, read.Limits{MinBytes: 1 << 20, MaxBytes: 1 << 20, MaxWait: 10 * time.Minute})
+	})
 	for range 3 {
 		s.produce([partitions]int{1 + s.random.IntN(3), 1, 0})
 		if s.random.IntN(2) == 0 {
