@@ -29,6 +29,7 @@ type cli struct {
 	Produce produceCmd `cmd:"" group:"everyday" help:"Write lines to a topic."`
 	Consume consumeCmd `cmd:"" group:"everyday" help:"Print the events of a topic."`
 	Schema  schemaCmd  `cmd:"" group:"everyday" help:"Import the schemas of another registry."`
+	Compare compareCmd `cmd:"" group:"everyday" help:"Say whether a move from Kafka is complete."`
 	User    userCmd    `cmd:"" group:"everyday" help:"Set, list or delete the users of a secured cluster."`
 	ACL     aclCmd     `cmd:"" name:"acl" group:"everyday" help:"Grant, list or withdraw the rights of users."`
 	Quota   quotaCmd   `cmd:"" group:"everyday" help:"List, set or delete the limits on how fast clients may go."`

@@ -29,7 +29,8 @@ type move struct {
 
 func newMove(t *testing.T) *move {
 	m := &move{t: t, tarn: startTarn(t)}
-	m.kafka = harness.StartKafka(t, "auto.create.topics.enable=true")
+	m.kafka = harness.StartKafka(t, "auto.create.topics.enable=true",
+		"transaction.state.log.replication.factor=1", "transaction.state.log.min.isr=1", "transaction.state.log.num.partitions=1")
 	var err error
 	m.producer, err = kgo.NewClient(kgo.SeedBrokers(m.kafka))
 	harness.Must(t, err)
@@ -39,12 +40,15 @@ func newMove(t *testing.T) *move {
 	return m
 }
 
-// block returns the guide's block of code in a language, with this test's addresses.
-func (m *move) block(language string) string {
+// block returns the guide's block of code in a language that begins with some words, with this test's addresses.
+func (m *move) block(language, begins string) string {
 	page, err := os.ReadFile(filepath.Join(harness.Root(m.t), "docs", "use", "migrating.md"))
 	harness.Must(m.t, err)
-	_, rest, _ := strings.Cut(string(page), "```"+language+"\n")
-	code, _, _ := strings.Cut(rest, "```")
+	_, rest, found := strings.Cut(string(page), "```"+language+"\n"+begins)
+	if !found {
+		m.t.Fatalf("the guide has no %s that begins with %q", language, begins)
+	}
+	code, _, _ := strings.Cut(begins+rest, "```")
 	addresses := []string{"old-kafka:9092", m.kafka, "http://old-registry:8081", m.oldRegistry, "127.0.0.1:9092", strings.Join(m.tarn.Info().Kafka, ",")}
 	for i := 0; i < len(addresses); i += 2 {
 		if !strings.Contains(string(page), addresses[i]) {
@@ -54,10 +58,13 @@ func (m *move) block(language string) string {
 	return strings.NewReplacer(addresses...).Replace(code)
 }
 
-func (m *move) copySchemas() { m.tarn.Run(strings.Fields(m.block("sh"))[1:]...) }
+// command returns the arguments that the guide gives to one of tarn's commands.
+func (m *move) command(name string) []string { return strings.Fields(m.block("sh", "tarn "+name))[1:] }
+
+func (m *move) copySchemas() { m.tarn.Run(m.command("schema")...) }
 
 func (m *move) startMirror() *harness.Daemon {
-	settings := writeFile(m.t, m.block("properties"))
+	settings := writeFile(m.t, m.block("properties", ""))
 	return harness.StartDaemon(m.t, "MirrorMaker", java(m.t, "connect", "org.apache.kafka.connect.mirror.MirrorMaker", settings))
 }
 
@@ -245,6 +252,7 @@ func TestConnectAndStreamsGoOnWhereTheyStoppedOnKafka(t *testing.T) {
 	}
 	m.awaitNoLag("words", "lines", repartitionTopic)
 	m.awaitNoLag("connect-sink", "copied")
+	m.awaitComplete("--accept-repeats")
 	mirror.Stop(syscall.SIGTERM)
 
 	startWordCount(t, m.tarn.Info().Kafka...)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -90,8 +91,11 @@ func TestRecord(t *testing.T) {
 	}
 
 	// The sweep makes a pass at its start, and what it finds then waits for an hour.
+	due := s.namesIn("sweep/")
 	s.Restart("compactor-0")
-	s.await("a list of objects to delete", func() bool { return s.has("^s3:sweep/") })
+	s.await("a new list of objects to delete", func() bool {
+		return slices.ContainsFunc(s.namesIn("sweep/"), func(name string) bool { return !slices.Contains(due, name) })
+	})
 
 	s.stopWithAProposal()
 	for range 20 {
@@ -159,22 +163,15 @@ func (s *scene) produceToAll(n int) {
 // loseAnEvent leaves a hole in a topic: the store loses a segment, and the operator accepts that.
 func (s *scene) loseAnEvent(topic string, repair *exec.Cmd) {
 	ctx, store := s.t.Context(), s.Store()
-	segments := func() map[string]bool {
-		names := map[string]bool{}
-		for object, err := range store.List(ctx, segment.Folder) {
-			names[must(object, err).Name] = true
-		}
-		return names
-	}
 	s.Kill("compactor-0")
-	earlier := segments()
+	earlier := s.namesIn(segment.Folder)
 	harness.Must(s.t, s.producer.ProduceSync(ctx, &kgo.Record{Topic: topic, Value: []byte("lost")}).FirstErr())
 	// A broker has the block in its memory, and may still be storing a second copy.
 	for _, broker := range s.Info().Role(up.Broker) {
 		s.Restart(broker.Name)
 	}
-	for name := range segments() {
-		if !earlier[name] {
+	for _, name := range s.namesIn(segment.Folder) {
+		if !slices.Contains(earlier, name) {
 			harness.Must(s.t, store.Delete(ctx, name))
 		}
 	}
@@ -296,6 +293,13 @@ func (s *scene) await(what string, done func() bool) {
 		}
 		return nil
 	})
+}
+
+func (s *scene) namesIn(folder string) (names []string) {
+	for object, err := range s.Store().List(s.t.Context(), folder) {
+		names = append(names, must(object, err).Name)
+	}
+	return names
 }
 
 func (s *scene) storedBytes() (n int64) {

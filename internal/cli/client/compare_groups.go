@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"golang.org/x/sync/errgroup"
+)
+
+// consoleGroups begin the names that Kafka's console consumer makes up. The guide leaves those groups behind.
+const consoleGroups = "console-consumer-"
+
+func (c *comparison) compareGroups(ctx context.Context) error {
+	groups, err := c.old.admin.ListGroups(ctx)
+	if err != nil {
+		return fmt.Errorf("the old cluster's groups: %w", err)
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(comparedAtOnce)
+	for name, group := range groups {
+		if strings.HasPrefix(name, consoleGroups) || c.ignores(name) {
+			continue
+		}
+		// A broker before Kafka 2.6 tells no state.
+		if group.State != "" && group.State != "Empty" && group.State != "Dead" {
+			c.differ("group %s still has members on the old cluster", name)
+			continue
+		}
+		all.Go(func() error {
+			if err := c.compareGroup(ctx, name); err != nil {
+				return fmt.Errorf("group %s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+func (c *comparison) compareGroup(ctx context.Context, group string) error {
+	had, hadErr := c.old.admin.FetchOffsets(ctx, group)
+	has, hasErr := c.tarn.admin.FetchOffsets(ctx, group)
+	if err := errors.Join(hadErr, hasErr, had.Error(), has.Error()); err != nil {
+		return err
+	}
+	var added kadm.Offsets
+	for _, old := range had.Sorted() {
+		p := place{old.Topic, old.Partition}
+		if old.At < 0 || !c.old.has(p) || !c.tarn.has(p) {
+			continue // compareTopics tells of a partition that is missing
+		}
+		copied, found := has.Lookup(p.topic, p.partition)
+		if !found || copied.At < 0 {
+			if !c.AddOffsets {
+				c.differ("group %s has no offset on Tarn in %v, and would skip events; --add-offsets gives it one", group, p)
+				continue
+			}
+			// Any later offset could skip an event, if a producer has switched already.
+			copied.At = c.tarn.start(p)
+			added.AddOffset(p.topic, p.partition, copied.At, -1)
+			c.note("group %s now starts at offset %d in %v", group, copied.At, p)
+		}
+		if err := c.comparePosition(ctx, group, p, old.At, copied.At); err != nil {
+			return err
+		}
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	return c.tarn.admin.CommitAllOffsets(ctx, group, added)
+}
+
+// comparePosition compares what a group has left to read of a partition, on each side.
+func (c *comparison) comparePosition(ctx context.Context, group string, p place, oldAt, at int64) error {
+	unread, err := c.old.first(ctx, p, oldAt)
+	if err != nil {
+		return err
+	}
+	var mostLeft int64
+	if unread != nil {
+		mostLeft = c.old.end(p) - unread.Offset
+	}
+	tell := c.differ
+	if c.AcceptRepeats {
+		tell = c.note
+	}
+	switch left := c.tarn.end(p) - max(at, c.tarn.start(p)); {
+	case left > mostLeft:
+		tell("group %s would read at least %d events of %v again; --accept-repeats allows that", group, left-mostLeft, p)
+	case left < 0, left == 0 && unread != nil:
+		c.differ("group %s is further on Tarn in %v, and would skip events", group, p)
+	}
+	return nil
+}
