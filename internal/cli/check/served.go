@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/cli/wire"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -23,6 +24,9 @@ const (
 	brokerTimeout = 20 * time.Second
 	// patience is how long the brokers may go without giving anything.
 	patience = time.Minute
+	// maxComparisons bounds those of a piece with holes. The third is for a broker
+	// that was still reading the table, as it was before, at the time of the first.
+	maxComparisons = 3
 
 	fetchBytes, partitionBytes = 8 << 20, 1 << 20
 	fetchWait                  = time.Second
@@ -46,7 +50,9 @@ func (a *audit) ask(ctx context.Context, t *topic.Topic, try func(*wire.Client) 
 			last = time.Now()
 		}
 		switch {
-		case done || errors.Is(err, kerr.UnknownTopicOrPartition) && a.deleted(ctx, t):
+		case done:
+			return err
+		case errors.Is(err, kerr.UnknownTopicOrPartition) && a.deleted(ctx, t):
 			return nil
 		case time.Since(last) > patience:
 			return inspect.UnreachableError{Err: errors.Join(fmt.Errorf("the brokers have served nothing for %v; --depth files needs none", patience), err)}
@@ -95,18 +101,54 @@ func (a *audit) compareEnds(ctx context.Context, t *topic.Topic, ends map[int32]
 type cursor struct {
 	pieces []piece
 	next   record.Offset
-	sum    uint64 // of pieces[0] before next
+
+	// These are of pieces[0], before next.
+	sum    uint64
+	events int64
 }
 
 func (c *cursor) advance() {
-	if c.pieces, c.sum = c.pieces[1:], 0; len(c.pieces) > 0 {
+	c.pieces = c.pieces[1:]
+	c.sum, c.events = 0, 0
+	if len(c.pieces) > 0 {
 		c.next = c.pieces[0].first
 	}
 }
 
 // compare fetches the pieces' offsets as a consumer would. Each partition's
 // pieces must be in order.
+//
+// For topic.CompactedFreshness a broker may go on serving the events that a piece's holes
+// have replaced. So a piece with holes differs only if it still does after that.
 func (a *audit) compare(ctx context.Context, t *topic.Topic, pieces []piece) error {
+	for round := 1; ; round++ {
+		var again []piece
+		err := a.fetchAll(ctx, t, pieces, func(d difference) error {
+			rewritten, err := a.rewrittenWithHoles(ctx, t, d.piece)
+			switch {
+			case err != nil:
+				return err
+			case rewritten:
+				// The next audit compares the new file.
+			case d.sparse && round < maxComparisons:
+				again = append(again, d.piece)
+			default:
+				a.violate(subjectOf(t), "a broker serves %s for partition %d, offsets %d to %d, which are in %s", d.how, d.partition, d.first, d.end-1, d.object)
+			}
+			return nil
+		})
+		if err != nil || len(again) == 0 {
+			return err
+		}
+		if err := backoff.Sleep(ctx, topic.CompactedFreshness); err != nil {
+			return err
+		}
+		pieces = again
+	}
+}
+
+// fetchAll fetches each piece once, and calls judge with those that differ. It ends at judge's first error.
+func (a *audit) fetchAll(ctx context.Context, t *topic.Topic, pieces []piece, judge func(difference) error) error {
 	cursors := map[int32]*cursor{}
 	for _, p := range pieces {
 		if cursors[p.partition] == nil {
@@ -135,7 +177,9 @@ func (a *audit) compare(ctx context.Context, t *topic.Topic, pieces []piece) err
 				case len(p.RecordBatches) > 0:
 					before := c.next
 					for _, d := range a.take(c, p.RecordBatches) {
-						failed = errors.Join(failed, a.judgeDifference(ctx, t, d))
+						if err := judge(d); err != nil {
+							return false, true, err
+						}
 					}
 					progress = progress || c.next != before
 				}
@@ -178,8 +222,7 @@ func (a *audit) take(c *cursor, batches []byte) (differences []difference) {
 	isGap := func(to record.Offset) bool {
 		return len(c.pieces) > 0 && to > c.next && (!c.pieces[0].sparse || to >= c.pieces[0].end)
 	}
-	var served int64
-	err := record.Scan(batches, func(offset record.Offset, r *record.Record) error {
+	err := scanServed(batches, func(offset record.Offset, r *record.Record) error {
 		for isGap(offset) {
 			differs("a gap")
 		}
@@ -189,20 +232,20 @@ func (a *audit) take(c *cursor, batches []byte) (differences []difference) {
 		if offset < c.next {
 			return nil
 		}
-		served++
+		c.events++
 		c.next = offset + 1
 		c.sum += hashOf(offset, r)
 		if c.next < c.pieces[0].end {
 			return nil
 		}
 		if c.sum == c.pieces[0].sum {
+			a.served.Add(c.events)
 			c.advance()
 		} else {
 			differs("other bytes")
 		}
 		return nil
 	})
-	a.served.Add(served)
 	if len(c.pieces) == 0 {
 		return differences
 	}
@@ -219,6 +262,25 @@ func (a *audit) take(c *cursor, batches []byte) (differences []difference) {
 	return differences
 }
 
+// scanServed is record.Scan for batches that may be compressed. A record.Stop ends only its batch.
+func scanServed(batches []byte, visit func(record.Offset, *record.Record) error) error {
+	for len(batches) > 0 {
+		batch, rest, err := record.Cut(batches)
+		if err != nil {
+			return err
+		}
+		plain, err := batch.Decompress(segment.MaxBlockBytes)
+		if err != nil {
+			return err
+		}
+		if err := record.Scan(plain, visit); err != nil {
+			return err
+		}
+		batches = rest
+	}
+	return nil
+}
+
 // endOf returns the offset at which a consumer goes on after some batches.
 func endOf(batches []byte) (end record.Offset) {
 	for {
@@ -230,16 +292,7 @@ func endOf(batches []byte) (end record.Offset) {
 	}
 }
 
-// judgeDifference reports a violation, unless the piece's object has meanwhile made
-// way for one with holes in its offsets. The next audit compares that one.
-func (a *audit) judgeDifference(ctx context.Context, t *topic.Topic, d difference) error {
-	rewritten, err := a.rewrittenWithHoles(ctx, t, d.piece)
-	if !rewritten {
-		a.violate(subjectOf(t), "a broker serves %s for partition %d, offsets %d to %d, which are in %s", d.how, d.partition, d.first, d.end-1, d.object)
-	}
-	return err
-}
-
+// rewrittenWithHoles reports whether a piece's object has made way for one with holes in its offsets.
 func (a *audit) rewrittenWithHoles(ctx context.Context, t *topic.Topic, p piece) (bool, error) {
 	roots, _, err := index.ReadRoots(ctx, a.Catalog, catalog.Latest, t.ID)
 	if err != nil {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"sync"
 
@@ -36,7 +37,7 @@ var encoders = map[Codec]*sync.Pool{
 }
 
 // Compress returns the batch with its records compressed, or b itself if that saves
-// nothing. The codec is not Uncompressed. The result is for sending: Scan cannot read it.
+// nothing. The codec is not Uncompressed. Scan can read the result only after Decompress.
 func (b Built) Compress(codec Codec) Built {
 	out := append(make([]byte, 0, HeaderBytes+len(b)/2), b[:HeaderBytes]...)
 	if codec == Snappy {
@@ -54,7 +55,28 @@ func (b Built) Compress(codec Codec) Built {
 	if len(out) >= len(b) || !b.intact() {
 		return b
 	}
-	out[atAttributes+1] |= byte(codec)
+	return b.recoded(out, codec)
+}
+
+// Decompress undoes Compress, for records that take at most maxBytes. It returns b itself if that is not compressed.
+func (b Built) Decompress(maxBytes int) (Built, error) {
+	if !Compressed(b) {
+		return b, nil
+	}
+	// A new checksum must not bless damage.
+	if !b.intact() {
+		return nil, fmt.Errorf("%w: the batch at offset %d fails its checksum", ErrCorrupt, b.First())
+	}
+	records, err := decompress(Codec(b[atAttributes+1]&codecMask), b[HeaderBytes:], maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return b.recoded(append(bytes.Clone(b[:HeaderBytes]), records...), Uncompressed), nil
+}
+
+// recoded completes out, which is b's header followed by its records in another codec.
+func (b Built) recoded(out []byte, codec Codec) Built {
+	out[atAttributes+1] = out[atAttributes+1]&^codecMask | byte(codec)
 	seal(out, b.count(), b.End()-b.First()-1, int64(be.Uint64(b[atBaseTimestamp:])), b.MaxTimestamp())
 	return out
 }
