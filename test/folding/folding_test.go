@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -204,7 +205,7 @@ func sweepAlone(t *testing.T, c *harness.Cluster) (stop func()) {
 
 func TestDamagedSegmentIsLoudAndNeverSkipped(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Brokers: 1})
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"}) // so that no twin lands after the damage
 	store := c.Store()
 	feeds, segments, saved := map[string]*harness.Feed{}, map[string]string{}, map[string][]byte{}
 	before, middles := map[string]harness.Digest{}, map[string]int64{}
@@ -226,6 +227,9 @@ func TestDamagedSegmentIsLoudAndNeverSkipped(t *testing.T) {
 	spoilt[middles["corrupt"]] ^= 1
 	harness.Must(t, store.Put(t.Context(), segments["corrupt"], spoilt))
 	harness.Must(t, store.Delete(t.Context(), segments["missing"]))
+	for _, object := range segments {
+		harness.Must(t, store.Delete(t.Context(), segment.OtherNames(object)...))
+	}
 
 	p := startCompactor(t, c, "reader", never)
 	checkHistory(t, c, healthy, "healthy")

@@ -94,7 +94,7 @@ func TestALostSegmentIsNamedAndBecomesAHoleOnlyWhenThatIsAccepted(t *testing.T) 
 	}
 	entries := blocksOfFirstLane(t, c)
 	lost := entries[1].Block.Segment
-	harness.Must(t, store.Delete(t.Context(), lost))
+	harness.Must(t, store.Delete(t.Context(), append(segment.OtherNames(lost), lost)...))
 	c.Restart("broker-0", "compactor-0")
 
 	want := repair.Loss{Topic: "orders", First: 1, End: 2, Object: lost}

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
@@ -195,7 +196,8 @@ func (a *audit) weigh(ctx context.Context) error {
 		r.Objects, r.Bytes = r.Objects+1, r.Bytes+object.Size
 		inFolder := func(folder string) bool { return strings.HasPrefix(object.Name, folder) }
 		original := strings.TrimSuffix(object.Name, index.SpareSuffix)
-		if !a.named[original] && !slices.ContainsFunc(ownFolders, inFolder) {
+		isNamed := func(name string) bool { return a.named[name] }
+		if !isNamed(original) && !slices.ContainsFunc(segment.OtherNames(original), isNamed) && !slices.ContainsFunc(ownFolders, inFolder) {
 			r.UnnamedObjects, r.UnnamedBytes = r.UnnamedObjects+1, r.UnnamedBytes+object.Size
 		}
 	}

@@ -1,5 +1,7 @@
 package segment
 
+import "slices"
+
 // Copies is how many names one segment may be stored under. They differ in their last
 // character, so they fall on different parts of the store.
 const Copies = 8
@@ -35,4 +37,13 @@ func CopyNames(first string) []string {
 		names[number] = CopyName(first, uint8(number))
 	}
 	return names
+}
+
+// OtherNames returns those under which an object's bytes may be stored too.
+func OtherNames(object string) []string {
+	first, number, hasCopies := ParseName(object)
+	if !hasCopies {
+		return nil
+	}
+	return slices.Delete(CopyNames(first), int(number), int(number)+1)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -233,14 +234,35 @@ func (v *Vandal) choose() string {
 // while, or when traffic ends.
 func (v *Vandal) strike(traffic context.Context, name string) {
 	ctx := context.WithoutCancel(traffic)
-	target, wait := v.spoilObject(ctx, name)
+	target, wait := v.spoilObject(ctx, name, harms)
+	if target != nil && target.kind == Segment && target.forGood {
+		v.loseTwins(ctx, name)
+	}
 	if target != nil && target.kind.holdsEvents() && !target.forGood {
 		sleep(traffic, wait)
 		_ = v.putBack(ctx, name) // or else it is done after a repair
 	}
 }
 
-func (v *Vandal) spoilObject(ctx context.Context, name string) (target *victim, wait time.Duration) {
+// loseTwins removes the other copies of a segment for good. With one left, no event would be lost.
+func (v *Vandal) loseTwins(ctx context.Context, name string) {
+	looking, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	twins, _ := copies.Others(looking, v.config.Store, name) // one that it misses stays sound
+	for _, twin := range twins {
+		v.mu.Lock()
+		isFree := v.objects[twin] == nil
+		if isFree {
+			v.objects[twin] = &victim{kind: Segment, forGood: true}
+		}
+		v.mu.Unlock()
+		if isFree {
+			v.spoilObject(ctx, twin, []Harm{Lose})
+		}
+	}
+}
+
+func (v *Vandal) spoilObject(ctx context.Context, name string, harms []Harm) (target *victim, wait time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	original, err := v.config.Store.Get(ctx, name, objstore.Whole)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -201,6 +202,11 @@ func verifySegment(ctx context.Context, store objstore.Store, e *lane.BandEntry)
 		return err
 	})
 	if !errors.Is(err, objstore.ErrNotFound) {
+		return err
+	}
+	if others, err := copies.Others(ctx, store, e.Object()); len(others) > 0 {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	// The segment may have been swept long ago, and the listing been short.

@@ -39,10 +39,6 @@ func (r *run) keep(ctx context.Context, objects ...string) error {
 	return nil
 }
 
-// strayMargin is how far apart the generations of one lane's neighbouring segments
-// can be out of order. It is more than the horizon ever trails by.
-const strayMargin = 60
-
 // A stray is the blocks of a lane whose entries are lost. Their segments lie
 // between those of the entries before and after, either of which may be nil.
 type stray struct {
@@ -61,7 +57,7 @@ func (r *run) keepStray(ctx context.Context, s stray) error {
 		}
 		return otherwise
 	}
-	from, to := generationOf(s.before, 0)-strayMargin, generationOf(s.after, int64(r.cluster.Generation()))+strayMargin
+	from, to := generationOf(s.before, 0)-generationMargin, generationOf(s.after, int64(r.cluster.Generation()))+generationMargin
 	var segments []string
 	for object, err := range r.store.List(ctx, segment.Folder) {
 		if err != nil {

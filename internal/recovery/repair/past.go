@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -11,8 +12,10 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -37,6 +40,18 @@ func (r *run) pastOfBoth(ctx context.Context, ofBands, ofLanes catalog.Range) ([
 	return append(items, earlier...), err
 }
 
+// searchEntries returns all that the backups and the transcript have.
+func (r *run) searchEntries(ctx context.Context) ([]catalog.Item, error) {
+	items, err := r.pastOfBoth(ctx, catalog.Prefix(lane.BandPrefix), catalog.Prefix(lane.EntryPrefix))
+	for _, item := range items {
+		// One from before level 4 is no band's, and proves no claim.
+		if e, err := lane.DecodeBandItem(item); err == nil {
+			r.proofs.Add(e)
+		}
+	}
+	return items, err
+}
+
 // envelopes is a Store whose objects are one envelope each. It reads steadily those
 // that seem damaged, since a search passes over them without a word.
 type envelopes struct{ inspect.Store }
@@ -53,12 +68,13 @@ func (s envelopes) Get(ctx context.Context, name string, r objstore.Range) ([]by
 //
 // A search reads minutes of the transcript, so all lanes that ask at once share
 // one, and each asks again only when it has lost another spill.
-func (t *tableLook) pastEntries(ctx context.Context, id lane.ID, lost []lane.Spill) ([]*lane.Entry, error) {
-	key := fmt.Sprint(id, lost[len(lost)-1].Extent)
+func (t *tableLook) pastEntries(ctx context.Context, share topic.Share, tail *tail, known []*lane.Entry) ([]*lane.Entry, error) {
+	id, lost := share.Lane, tail.lostSpills
+	key := fmt.Sprint(share, lost[len(lost)-1].Extent)
 	t.memory.mu.Lock()
-	entries, known := t.memory.recovered[key]
+	entries, searched := t.memory.recovered[key]
 	t.memory.mu.Unlock()
-	if known {
+	if searched {
 		return entries, nil
 	}
 	items, err := t.entrySearch.Get(ctx)
@@ -69,12 +85,20 @@ func (t *tableLook) pastEntries(ctx context.Context, id lane.ID, lost []lane.Spi
 	if err != nil {
 		return nil, err
 	}
-	copies, err := t.readCopies(ctx, id, lost)
+	copied, err := t.readCopies(ctx, id, lost)
 	if err != nil {
 		return nil, err
 	}
-	for _, copied := range copies {
-		entries = append(entries, copied...)
+	for _, ofSpill := range copied {
+		entries = append(entries, ofSpill...)
+	}
+	if len(copied) < len(lost) {
+		isUnfolded := func(e *lane.Entry) bool { return e.Position > t.table.Root.Folded(id)+1 }
+		h := newHistory(share, slices.Concat(entries, known), isUnfolded)
+		if err := copies.FindEntries(ctx, t.store, &t.proofs, h.seeker(tail.checkpoint)); err != nil {
+			return nil, err
+		}
+		entries = h.inOrder()
 	}
 	t.memory.mu.Lock()
 	defer t.memory.mu.Unlock()
@@ -85,17 +109,17 @@ func (t *tableLook) pastEntries(ctx context.Context, id lane.ID, lost []lane.Spi
 // readCopies returns the entries of those spills that have a sound copy. One that is too new for
 // that may be too new for the transcript as well, but its checkpoint's trimmed entries are still there.
 func (r *run) readCopies(ctx context.Context, id lane.ID, spills []lane.Spill) (map[lane.Spill][]*lane.Entry, error) {
-	var copies []lane.Spill
+	var backedUp []lane.Spill
 	for _, spill := range spills {
-		copies = append(copies, backup.CopyOf(spill))
+		backedUp = append(backedUp, backup.CopyOf(spill))
 	}
-	sound, err := r.readSpills(ctx, copies)
+	sound, err := r.readSpills(ctx, backedUp)
 	if err != nil {
 		return nil, err
 	}
 	found := map[lane.Spill][]*lane.Entry{}
 	for i, spill := range spills {
-		entries, copied := sound[copies[i].Extent]
+		entries, copied := sound[backedUp[i].Extent]
 		if !copied {
 			_, err = confirm(ctx, func(ctx context.Context) (err error) {
 				entries, err = r.log.ReadTrimmedWith(ctx, id, spill)
@@ -124,7 +148,7 @@ func (t *tableLook) pastBlocks(ctx context.Context, band index.Band) (sources []
 			continue
 		}
 		inTail := t.tails[share].entries
-		trimmed := slices.DeleteFunc(slices.Clone(entries[share.Lane]), func(e *lane.Entry) bool {
+		trimmed := slices.DeleteFunc(slices.Clone(entries[share]), func(e *lane.Entry) bool {
 			i, found := slices.BinarySearchFunc(inTail, e.Position, func(e *lane.Entry, p lane.Position) int { return cmp.Compare(e.Position, p) })
 			return found && inTail[i].Block == e.Block // a restore gives positions anew
 		})
@@ -134,40 +158,78 @@ func (t *tableLook) pastBlocks(ctx context.Context, band index.Band) (sources []
 }
 
 // unsweptEntries returns the past entries of the topic's lanes whose segments are in the bucket.
-func (t *tableLook) unsweptEntries(ctx context.Context) (map[lane.ID][]*lane.Entry, error) {
+// Each attempt finds them anew, since more have left the catalog by then.
+func (t *tableLook) unsweptEntries(ctx context.Context) (map[topic.Share][]*lane.Entry, error) {
 	if err := t.findingDonors.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer t.findingDonors.Release(1)
-	if t.memory.unswept != nil {
-		return t.memory.unswept, nil
+	if t.unswept != nil {
+		return t.unswept, nil
 	}
-	items, err := t.entrySearch.Get(ctx)
-	if err != nil {
-		return nil, err
-	}
-	segments := map[string]bool{}
+	segments, oldest := map[string]int64{}, cluster.NoObjects
 	for object, err := range t.store.List(ctx, segment.Folder) {
 		if err != nil {
 			return nil, err
 		}
-		segments[object.Name] = true
+		segments[object.Name] = object.Size
+		if generation, ours := cluster.GenerationOf(object.Name); ours {
+			oldest = min(oldest, generation)
+		}
+	}
+	histories, err := t.readHistories(ctx, oldest)
+	if err != nil {
+		return nil, err
 	}
 	earlier, err := t.earlierEntries.Get(ctx)
 	if err != nil {
 		return nil, err
 	}
-	unswept := map[lane.ID][]*lane.Entry{}
-	for _, share := range t.topic.Shares() {
-		entries, err := share.Lane.EntriesIn(items)
+
+	isSwept := func(e *lane.Entry) bool {
+		_, listed := copies.Listed(segments, e.Block.Segment)
+		return !listed
+	}
+	t.unswept = map[topic.Share][]*lane.Entry{}
+	for _, h := range histories {
+		t.unswept[h.share] = slices.DeleteFunc(append(h.inOrder(), earlier[h.share.Lane]...), isSwept)
+	}
+	return t.unswept, nil
+}
+
+// readHistories returns those of the topic's shares, without gaps from its oldest damage on if the bucket can fill them.
+func (t *tableLook) readHistories(ctx context.Context, oldestSegment cluster.Generation) (histories []*history, _ error) {
+	items, err := t.entrySearch.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var seekers []copies.Seeker
+	for share, tail := range t.tails {
+		transcribed, err := share.Lane.EntriesIn(items)
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, earlier[share.Lane]...)
-		unswept[share.Lane] = slices.DeleteFunc(entries, func(e *lane.Entry) bool { return !segments[e.Block.Segment] })
+		sinceMs := t.damagedSince(index.BandOf(share.Lane))
+		h := newHistory(share, slices.Concat(transcribed, tail.entries), func(e *lane.Entry) bool { return e.TimeMs >= sinceMs })
+		h.oldest = max(oldestSegment, generationMargin) - generationMargin
+		histories = append(histories, h)
+		seekers = append(seekers, h.seeker(tail.checkpoint))
 	}
-	t.memory.unswept = unswept
-	return unswept, nil
+	return histories, copies.FindEntries(ctx, t.store, &t.proofs, seekers...)
+}
+
+// damagedSince returns a time before which no event was committed that a band must write again.
+func (t *tableLook) damagedSince(band index.Band) int64 {
+	sinceMs := int64(math.MaxInt64)
+	for _, s := range t.chains[band] {
+		if s.node == nil {
+			return 0
+		}
+		if t.damagedIn(s) != "" {
+			sinceMs = min(sinceMs, s.node.MinCommit)
+		}
+	}
+	return sinceMs
 }
 
 // readEarlierEntries returns those that the last restore has kept, by lane.

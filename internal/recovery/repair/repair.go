@@ -39,6 +39,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -106,7 +107,8 @@ type run struct {
 	log            lane.Log
 	entrySearch    *catalog.Fresh[[]catalog.Item]
 	earlierEntries *catalog.Fresh[map[lane.ID][]*lane.Entry]
-	lossCause      hole.Cause // of the holes that it makes
+	proofs         copies.Proofs // from every entry that it has seen
+	lossCause      hole.Cause    // of the holes that it makes
 	uploader       *readback.Checker
 	held           *semaphore.Weighted // bytes of the table files that are being checked
 	allTopics      *topic.Set          // as of the beginning
@@ -157,9 +159,7 @@ func newRun(cfg Config) *run {
 	r.catchingUp = semaphore.NewWeighted(1)
 	r.earlierEntries = catalog.NewFresh(r.readEarlierEntries)
 	r.uploader = readback.New("repair", store, cfg.Logger, nil)
-	r.entrySearch = catalog.NewFresh(func(ctx context.Context) ([]catalog.Item, error) {
-		return r.pastOfBoth(ctx, catalog.Prefix(lane.BandPrefix), catalog.Prefix(lane.EntryPrefix))
-	})
+	r.entrySearch = catalog.NewFresh(r.searchEntries)
 	return r
 }
 

@@ -233,8 +233,12 @@ var harms = []harm{
 		s.flip(spill, -9)
 		return nil
 	}},
-	{name: "lost spill", typical: true, do: func(s *scene) offsetSet {
+	{name: "lost spill that the claims have", typical: true, do: func(s *scene) offsetSet {
 		s.remove(s.spill())
+		return nil
+	}},
+	{name: "lost spill", typical: true, do: func(s *scene) offsetSet {
+		s.loseSpillAndClaims()
 		return everywhere(1, 3, "orders", "neighbour")
 	}},
 
@@ -256,6 +260,14 @@ func (s *scene) spill(before ...func()) string {
 		do()
 	}
 	return s.oldSpills()[0].Object
+}
+
+// loseSpillAndClaims leaves the blocks of offsets 1 and 2, and nothing that tells their offsets.
+func (s *scene) loseSpillAndClaims() {
+	s.remove(s.spill())
+	for _, name := range s.segments[1:3] {
+		s.flip(name, -1)
+	}
 }
 
 // oldSpills checkpoints the lane, and removes the trimmed entries, as the sweep does after a while.
@@ -658,7 +670,7 @@ func TestDamageToTheSharedDictionariesLosesNothing(t *testing.T) {
 func TestTheBlocksOfALostSpillAreKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		s.remove(s.spill())
+		s.loseSpillAndClaims()
 		block, _, err := segment.Cut(s.get(s.segments[2]))
 		s.Must(err)
 		s.expectWhole(lostIn(s.repair(acceptLoss)))

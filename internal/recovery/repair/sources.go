@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -251,12 +252,9 @@ func (r *run) groupsOf(object string, footer *tablefile.Footer) (sources []*sour
 	return sources
 }
 
-// blocksOf returns a share's part of entries' blocks, but for those that are known to be damaged.
+// blocksOf returns a share's part of entries' blocks, from whichever copies of their segments have them.
 func (t *tableLook) blocksOf(share topic.Share, entries []*lane.Entry) (sources []*source) {
 	for _, e := range entries {
-		if t.memory.damage(e.Block.String()) != nil {
-			continue
-		}
 		s := &source{object: e.Block.Segment}
 		for partition, slot := range share.Partitions() {
 			if run := e.Runs[slot]; run.End > run.First {
@@ -265,7 +263,15 @@ func (t *tableLook) blocksOf(share topic.Share, entries []*lane.Entry) (sources 
 		}
 		s.load = func(ctx context.Context) (rows, error) {
 			all := rows{}
-			return all, t.readBlock(ctx, share, e, func(partition int32, offset record.Offset, rec *record.Record) {
+			if e.IsHole() {
+				return all, nil
+			}
+			block := copies.ReadBlocks(ctx, t.store, e.Block)[0]
+			if block.Err != nil {
+				return nil, block.Err
+			}
+			s.object = block.From
+			return all, inspect.Block(block.Stored, share, e, func(partition int32, offset record.Offset, rec *record.Record) {
 				all.add(partition, offset, e.TimeMs, rec)
 			})
 		}
@@ -274,7 +280,8 @@ func (t *tableLook) blocksOf(share topic.Share, entries []*lane.Entry) (sources 
 	return sources
 }
 
-func (r *run) readBlock(ctx context.Context, share topic.Share, e *lane.Entry, visit inspect.Visitor) error {
+// verifyBlock looks only at the copy that e names.
+func (r *run) verifyBlock(ctx context.Context, share topic.Share, e *lane.Entry) error {
 	if e.IsHole() {
 		return nil
 	}
@@ -282,5 +289,5 @@ func (r *run) readBlock(ctx context.Context, share topic.Share, e *lane.Entry, v
 	if err != nil {
 		return err
 	}
-	return inspect.Block(data, share, e, visit)
+	return inspect.Block(data, share, e, nil)
 }

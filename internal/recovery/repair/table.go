@@ -35,7 +35,6 @@ type tableMemory struct {
 	// So is the Iceberg metadata, unless it is damaged or a commit fails on it.
 	metadataSound bool
 	kept          map[string]bool
-	unswept       map[lane.ID][]*lane.Entry // see unsweptEntries
 
 	mu        sync.Mutex
 	rewrites  map[string]*rewrite
@@ -68,7 +67,6 @@ func (m *tableMemory) forget() {
 	clear(m.damaged)
 	clear(m.footers)
 	clear(m.recovered)
-	m.unswept = nil
 	m.blocksRead = false
 }
 
@@ -94,10 +92,11 @@ type tableLook struct {
 	sizes      map[string]int64
 	tails      map[topic.Share]*tail
 
-	findingDonors *semaphore.Weighted // guards donors, forks, and the memory's unswept
-	donors        []*source           // nil until they are needed
-	forks         []backup.Fork       // likewise
-	forksGuessed  bool                // they are lost, so earlier files are left out
+	findingDonors *semaphore.Weighted           // guards the next three
+	donors        []*source                     // nil until they are needed
+	forks         []backup.Fork                 // likewise
+	unswept       map[topic.Share][]*lane.Entry // likewise
+	forksGuessed  bool                          // they are lost, so earlier files are left out
 
 	outdated bool // see settled
 	// A loss that is not accepted holds up the index, or one of the lanes.
@@ -457,19 +456,20 @@ func (t *tableLook) checkMetadata(ctx context.Context) (damage, _ error) {
 	return damage, err
 }
 
+// damagedIn returns the object for the lack of which a stretch must be written again, or "".
+func (t *tableLook) damagedIn(s stretch) string {
+	if s.lost == "" && t.memory.damage(s.node.Object) != nil {
+		return s.node.Object
+	}
+	return s.lost
+}
+
 // mendChain plans a band's new chain, if it needs one. It reports whether a chain
 // that must be written anew can be.
 func (t *tableLook) mendChain(ctx context.Context, band index.Band, rebuilt bool) (whole bool, _ error) {
-	// damagedIn returns the object for the lack of which a stretch must be written again.
-	damagedIn := func(s stretch) string {
-		if s.lost == "" && t.memory.damage(s.node.Object) != nil {
-			return s.node.Object
-		}
-		return s.lost
-	}
 	chain := t.chains[band]
 	rewrites, err := gather(chain, func(s stretch) (*rewrite, error) {
-		if damagedIn(s) == "" {
+		if t.damagedIn(s) == "" {
 			return nil, nil
 		}
 		return t.rewriteFile(ctx, band, s.node, s.dateMs)
@@ -481,7 +481,7 @@ func (t *tableLook) mendChain(ctx context.Context, band index.Band, rebuilt bool
 	var files []*index.Node
 	whole, changed := true, rebuilt
 	for i, s := range chain {
-		w, damaged := rewrites[i], damagedIn(s)
+		w, damaged := rewrites[i], t.damagedIn(s)
 		if w == nil {
 			files = append(files, s.node)
 			continue

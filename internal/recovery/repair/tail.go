@@ -53,6 +53,7 @@ func (t *tableLook) readLanes(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		t.proofs.Add(read.Entries...)
 		for _, share := range shares[band] {
 			tail := t.tails[share]
 			tail.checkpoint, tail.entries = read.Lane(share.Lane)
@@ -104,7 +105,7 @@ func (t *tableLook) completeTail(ctx context.Context, share topic.Share, tail *t
 		}
 	}
 	if len(tail.lostSpills) > 0 {
-		entries, err := t.pastEntries(ctx, share.Lane, tail.lostSpills)
+		entries, err := t.pastEntries(ctx, share, tail, slices.Collect(maps.Values(known)))
 		if err != nil {
 			return err
 		}
@@ -252,7 +253,7 @@ func (t *tableLook) checkBlocks(ctx context.Context, share topic.Share) error {
 	return each(t.unfolded(share), maxParallelReads, func(e *lane.Entry) error {
 		key := e.Block.String()
 		if !t.memory.blocksRead && t.memory.damage(key) == nil {
-			damage, err := confirm(ctx, func(ctx context.Context) error { return t.readBlock(ctx, share, e, nil) })
+			damage, err := confirm(ctx, func(ctx context.Context) error { return t.verifyBlock(ctx, share, e) })
 			if err != nil {
 				return err
 			}

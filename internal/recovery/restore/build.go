@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -59,6 +60,7 @@ type builder struct {
 	trouble []error
 
 	newest map[lane.Band]*lane.BandEntry
+	proofs copies.Proofs
 	// unsettled are the blocks of stranded claims, and of entries for topics that are lost.
 	unsettled   map[segment.Ref]bool
 	lacksClaims bool // some that were committed may not have been read
@@ -187,16 +189,20 @@ func (b *builder) exists(object string) bool {
 	return ok
 }
 
-// isGone asks for a segment that the listing lacks. One wrong answer must not make a hole.
-func (b *builder) isGone(ctx context.Context, object string) (bool, error) {
+// findSegment returns a copy that is in the bucket, or "". It asks for one that the
+// listing lacks, since one wrong answer must not make a hole.
+func (b *builder) findSegment(ctx context.Context, object string) (string, error) {
 	if b.exists(object) {
-		return false, nil
+		return object, nil
 	}
-	_, err := b.store.Get(ctx, object, objstore.Range{Length: 1})
-	if damage.Is(err) {
-		return true, nil
+	if _, err := b.store.Get(ctx, object, objstore.Range{Length: 1}); !damage.Is(err) {
+		return object, err
 	}
-	return false, err
+	others, err := copies.Others(ctx, b.store, object)
+	if len(others) == 0 {
+		return "", err
+	}
+	return others[0], nil
 }
 
 func (b *builder) readTables(ctx context.Context) error {

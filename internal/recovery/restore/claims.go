@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/claims"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
@@ -121,7 +122,9 @@ func (b *builder) addBandEntry(e *lane.BandEntry) {
 	if newest := b.newest[e.Band]; newest == nil || e.Position > newest.Position {
 		b.newest[e.Band] = e
 	}
-	isSwept := !b.exists(e.Object())
+	b.proofs.Add(e)
+	_, isListed := copies.Listed(b.objects, e.Object())
+	isSwept := !isListed
 	for _, id := range e.Band.Lanes() {
 		l := b.lanes[id]
 		// Most of the transcript is in tables and checkpoints by now, and is not worth decoding.

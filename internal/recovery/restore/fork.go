@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -89,6 +90,7 @@ func (b *builder) noteSegment(l *laneTail, e *lane.Entry) {
 func (b *builder) readEarlierEntries(ctx context.Context) error {
 	entries, err := backup.EarlierEntries(ctx, b.store, b.Root.Cluster)
 	for _, e := range entries {
+		e.Block.Segment, _ = copies.Listed(b.objects, e.Block.Segment)
 		if l := b.lanes[e.Lane]; l != nil && b.exists(e.Block.Segment) && b.earlierEntries < maxEarlierEntries {
 			l.withSegments = append(l.withSegments, e)
 			b.earlierEntries++

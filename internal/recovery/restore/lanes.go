@@ -12,6 +12,8 @@ import (
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
@@ -67,7 +69,7 @@ func (b *builder) readEntries(ctx context.Context) error {
 	if err := b.replaceLostImages(ctx, beforeLoss, anchor); err != nil {
 		return err
 	}
-	return b.eachLane(ctx, b.readTrimmed)
+	return b.fillGaps(ctx)
 }
 
 func (b *builder) eachLane(ctx context.Context, do func(context.Context, *laneTail) error) error {
@@ -140,6 +142,7 @@ func (b *builder) addEntry(e *lane.Entry) {
 	}
 	l.producers.add(e)
 	e = e.ForReading()
+	e.Block.Segment, _ = copies.Listed(b.objects, e.Block.Segment)
 	b.newestMs = max(b.newestMs, e.TimeMs)
 	b.noteSegment(l, e)
 	// The events of a topic that the restore does not know can only be salvaged.
@@ -206,34 +209,24 @@ func (b *builder) readSpill(ctx context.Context, spill lane.Spill) (entries []*l
 	return entries, err
 }
 
-// readTrimmed fills a lane's gaps from the entries that its checkpoints have trimmed. No image has those
-// that came and went while the transcript stood still, and a table that has to go back needs them again.
-func (b *builder) readTrimmed(ctx context.Context, l *laneTail) error {
-	checkpoint, complete := l.producers.checkpoint, l.completeTo()
-	if complete >= checkpoint.Position {
-		return nil
+// fillGaps looks for the entries that the images lack. Those are the ones that came and went while the transcript
+// stood still, and the ones that only a backup has, without their producers. A table that has to go back needs
+// them again, and so does a lane that has lost its checkpoint.
+func (b *builder) fillGaps(ctx context.Context) error {
+	var seekers []copies.Seeker
+	for id, l := range b.lanes {
+		seekers = append(seekers, copies.Seeker{Lane: id, Trail: l.producers.checkpoint.Trail(), Missing: l.missing, Add: b.addEntry})
 	}
-	for at := checkpoint.Trail(); at.Object != ""; {
-		var previous lane.Extent
-		var entries []*lane.Entry
-		err := backup.Insist(ctx, func() (err error) {
-			previous, entries, err = lane.Log{Store: b.store}.ReadTrail(ctx, l.Lane, at)
-			return err
-		})
-		if damage.Is(err) {
-			return nil // the sweep has had the older ones, and the account tells of the hole
-		} else if err != nil {
-			return err
-		}
-		for _, e := range entries {
-			b.addEntry(e)
-		}
-		if len(entries) == 0 || entries[0].Position <= complete+1 {
-			break
-		}
-		at = previous
+	return copies.FindEntries(ctx, b.store, &b.proofs, seekers...)
+}
+
+// missing returns where the entries begin that its tables or its producers lack.
+func (l *laneTail) missing() (copies.Gap, bool) {
+	complete := l.completeTo()
+	if p := &l.producers; !p.isWhole() || p.base.Position+lane.Position(len(p.entries)) < p.checkpoint.Position {
+		complete = min(complete, p.base.Position)
 	}
-	return nil
+	return copies.Gap{After: complete, To: cluster.NoObjects}, complete != lane.AllFolded
 }
 
 // completeTo returns a position up to which no entry is missing that a table
@@ -320,13 +313,14 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 			continue // a table that was advanced has its events
 		}
 		if !e.IsHole() {
-			isGone, err := b.isGone(ctx, e.Block.Segment)
+			stored, err := b.findSegment(ctx, e.Block.Segment)
 			if err != nil {
 				return err
-			} else if isGone {
+			} else if stored == "" {
 				gone++
 				continue
 			}
+			e.Block.Segment = stored
 		}
 		b.skip(l, l.Gap(e), e.TimeMs)
 		before := l.Ends

@@ -32,7 +32,7 @@ func newProducerTrail(checkpoint *lane.Checkpoint) producerTrail {
 // add keeps the first entry of each position, or a later copy of it that says more.
 func (p *producerTrail) add(e *lane.Entry) {
 	first := p.entries[e.Position]
-	saysMore := first != nil && !first.CanBeApplied() && e.CanBeApplied() && e.Block == first.Block
+	saysMore := first != nil && !first.CanBeApplied() && e.CanBeApplied() && firstCopy(e.Block) == firstCopy(first.Block)
 	if e.Position <= p.base.Position || first != nil && !saysMore {
 		return
 	}

@@ -37,17 +37,10 @@ type Result struct {
 
 // Follow applies the rule to every band. It finds each claim that was stored before the call.
 func Follow(ctx context.Context, store objstore.Store, from Anchor) (Result, error) {
-	copies, err := listSegments(ctx, store, from.Horizon)
+	r, err := readTrailers(ctx, store, from.Horizon, cluster.NoObjects, func(c *lane.BandEntry) bool {
+		return cluster.Era(c.Era) > from.Era || c.Position > from.Heads[c.Band].Position
+	})
 	if err != nil {
-		return Result{}, fmt.Errorf("listing the segments: %w", err)
-	}
-	r := &reading{store: store, from: from, claims: map[lane.Band][]*lane.BandEntry{}, sound: map[string]uint8{}}
-	reads, ctx := errgroup.WithContext(objstore.Foreground(ctx))
-	reads.SetLimit(maxParallelReads)
-	for _, ofOne := range copies {
-		reads.Go(func() error { return r.readSegment(ctx, ofOne) })
-	}
-	if err := reads.Wait(); err != nil {
 		return Result{}, err
 	}
 
@@ -57,6 +50,37 @@ func Follow(ctx context.Context, store objstore.Store, from Anchor) (Result, err
 		result.Bands[band] = follow(uint64(from.Era), from.Heads[band], claims, r.usable)
 	}
 	return result, nil
+}
+
+// Between returns the wanted claims in the trailers of some generations' segments, in no order.
+// Whether they were committed is for the caller to tell, and their blocks may be gone.
+func Between(ctx context.Context, store objstore.Store, from, to cluster.Generation, wanted func(*lane.BandEntry) bool) (found []*lane.BandEntry, _ error) {
+	r, err := readTrailers(ctx, store, from, to, wanted)
+	if err != nil {
+		return nil, err
+	}
+	for _, claims := range r.claims {
+		for _, c := range claims {
+			found = append(found, c.WithCopy(r.sound[c.Segment]))
+		}
+	}
+	return found, nil
+}
+
+func readTrailers(ctx context.Context, store objstore.Store, from, to cluster.Generation, wanted func(*lane.BandEntry) bool) (*reading, error) {
+	copies, err := listSegments(ctx, store, from)
+	if err != nil {
+		return nil, fmt.Errorf("listing the segments: %w", err)
+	}
+	r := &reading{store: store, wanted: wanted, claims: map[lane.Band][]*lane.BandEntry{}, sound: map[string]uint8{}}
+	reads, ctx := errgroup.WithContext(objstore.Foreground(ctx))
+	reads.SetLimit(maxParallelReads)
+	for name, ofOne := range copies {
+		if generation, _ := cluster.GenerationOf(name); generation <= to {
+			reads.Go(func() error { return r.readSegment(ctx, ofOne) })
+		}
+	}
+	return r, reads.Wait()
 }
 
 // listSegments returns the copies of each segment that has a trailer.
@@ -91,13 +115,13 @@ func listSegments(ctx context.Context, store objstore.Store, horizon cluster.Gen
 	return copies, nil
 }
 
-// A reading gathers the trailers for one call of Follow.
+// A reading gathers the trailers for one call of Follow or Between.
 type reading struct {
-	store objstore.Store
-	from  Anchor
+	store  objstore.Store
+	wanted func(*lane.BandEntry) bool
 
 	mu         sync.Mutex
-	claims     map[lane.Band][]*lane.BandEntry // those beyond from
+	claims     map[lane.Band][]*lane.BandEntry // those that are wanted
 	sound      map[string]uint8                // for each segment, a copy that is there
 	unreadable []error
 
@@ -145,9 +169,8 @@ func (r *reading) add(object objstore.Object, claims []*lane.BandEntry, unreadab
 		r.unreadableNames[name] = true
 	}
 	for _, c := range claims {
-		band := c.Band
-		if cluster.Era(c.Era) > r.from.Era || c.Position > r.from.Heads[band].Position {
-			r.claims[band] = append(r.claims[band], c)
+		if r.wanted(c) {
+			r.claims[c.Band] = append(r.claims[c.Band], c)
 		}
 	}
 }

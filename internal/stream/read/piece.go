@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -191,18 +192,20 @@ func (l *blockLoader) fetch(ctx context.Context, wanted []*wantedBlock) {
 	var gets sync.WaitGroup
 	defer gets.Wait()
 	for len(wanted) > 0 {
-		start, end, n := wanted[0].Offset, wanted[0].Offset, 0
+		end, n := wanted[0].Offset, 0
 		for ; n < len(wanted) && wanted[n].Offset <= end+maxJoinGap; n++ {
 			end = max(end, wanted[n].Offset+wanted[n].Length)
 		}
 		near := wanted[:n]
 		gets.Go(func() {
-			data, err := l.store.Get(ctx, near[0].Segment, objstore.Range{Offset: start, Length: end - start})
-			for _, w := range near {
-				if w.err = err; err == nil {
-					// A copy, or a plain block would keep the whole GET in memory.
-					w.stored = slices.Clone(data[w.Offset-start:][:w.Length])
-				}
+			refs := make([]segment.Ref, len(near))
+			for i, w := range near {
+				refs[i] = w.Ref
+			}
+			for i, block := range copies.ReadBlocks(ctx, l.store, refs...) {
+				// A copy, or a plain block would keep the whole GET in memory.
+				near[i].stored = slices.Clone(block.Stored)
+				near[i].err = block.Err
 			}
 		})
 		wanted = wanted[n:]

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -62,34 +63,30 @@ func (e *Encoder) fetch(ctx context.Context, b batch) map[segment.Ref]fetched {
 	stored, _ := b.sizes()
 	defer e.headroom.expect(stored)()
 	gets := planGets(b)
-	results := make([]fetched, len(gets))
+	results := make([][]copies.Block, len(gets))
 	turns := make(chan struct{}, maxBatchGets)
 	var wg sync.WaitGroup
 	for i, g := range gets {
 		turns <- struct{}{}
 		wg.Go(func() {
 			defer func() { <-turns }()
-			r := &results[i]
-			r.err = e.gets.Acquire(ctx, 1)
-			if r.err == nil {
-				r.data, r.err = e.store.Get(ctx, g.blocks[0].Segment, g.Range)
-				e.gets.Release(1)
+			if err := e.gets.Acquire(ctx, 1); err != nil {
+				results[i] = slices.Repeat([]copies.Block{{Err: err}}, len(g.blocks))
+				return
 			}
-			if r.err != nil && !damaged(r.err) {
-				r.err = fmt.Errorf("%w: %w", errStoreFailed, r.err)
-			}
+			defer e.gets.Release(1)
+			results[i] = copies.ReadBlocks(ctx, e.store, g.blocks...)
 		})
 	}
 	wg.Wait()
 
 	blocks := make(map[segment.Ref]fetched, len(b))
 	for i, g := range gets {
-		for _, ref := range g.blocks {
-			block := results[i]
-			if block.err == nil {
-				block.data = block.data[ref.Offset-g.Offset:][:ref.Length]
+		for j, block := range results[i] {
+			if block.Err != nil && !damaged(block.Err) {
+				block.Err = fmt.Errorf("%w: %w", errStoreFailed, block.Err)
 			}
-			blocks[ref] = block
+			blocks[g.blocks[j]] = fetched{block.Stored, block.Err}
 		}
 	}
 	return blocks

@@ -134,6 +134,8 @@ type lackedSpill struct {
 
 // A nameSet holds a hash of each name. A collision only keeps an object until
 // the next pass, which has another seed. It is safe for concurrent use.
+//
+// All copies of a segment count as one name: the store may lose the one that an entry names.
 type nameSet struct {
 	seed   maphash.Seed
 	mu     sync.Mutex
@@ -144,11 +146,16 @@ func newNameSet() *nameSet {
 	return &nameSet{seed: maphash.MakeSeed(), hashes: map[uint64]struct{}{}}
 }
 
+func (n *nameSet) hash(name string) uint64 {
+	first, _, _ := segment.ParseName(name)
+	return maphash.String(n.seed, first)
+}
+
 func (n *nameSet) add(names ...string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, name := range names {
-		n.hashes[maphash.String(n.seed, name)] = struct{}{}
+		n.hashes[n.hash(name)] = struct{}{}
 	}
 }
 
@@ -166,7 +173,7 @@ func (n *nameSet) addSegments(entries []*lane.Entry, folded *lane.Folded) {
 func (n *nameSet) has(name string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	_, found := n.hashes[maphash.String(n.seed, name)]
+	_, found := n.hashes[n.hash(name)]
 	return found
 }
 

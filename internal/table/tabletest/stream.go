@@ -14,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // sequencerID is the broker that a World plays.
@@ -175,4 +176,13 @@ func (w *World) Checkpoint(id lane.ID) *lane.Checkpoint {
 	c, err := lanetest.Checkpoint(w.ctx, w.Catalog, w.log, id, new([lane.BandLanes]lane.Folded), w.Cluster.NewName)
 	w.Must(err)
 	return c
+}
+
+// Twin stores a segment under a second name, as a broker's twin or hedge does, and returns that.
+func (w *World) Twin(name string) string {
+	data, err := w.Store.Get(w.ctx, name, objstore.Whole)
+	w.Must(err)
+	twin := segment.CopyName(name, segment.Copies-1)
+	w.Must(w.Store.Put(w.ctx, twin, data))
+	return twin
 }
