@@ -59,10 +59,10 @@ func (b *broker) sweep() {
 	b.Must(errors.Join(b.sweeper.SweepLog(b.t.Context()), b.sweeper.SweepTables(b.t.Context())))
 }
 
-// onSegmentGet calls fn before each read of a segment.
+// onSegmentGet calls fn before each read of a segment, but not for the probes for its other copies.
 func (b *broker) onSegmentGet(fn func(name string)) {
 	b.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-		if call.Op == objstore.OpGet && strings.HasPrefix(call.Name, segment.Folder) {
+		if call.Op == objstore.OpGet && strings.HasPrefix(call.Name, segment.Folder) && call.Range.Length > 1 {
 			fn(call.Name)
 		}
 		return do()
