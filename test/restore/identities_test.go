@@ -167,27 +167,27 @@ func (k *clerk) askInVain() {
 }
 
 // recover restores the catalog, unless the nodes go on with it.
-func (k *clerk) recover(nodes []string) (restored bool) {
+func (k *clerk) recover(nodes ...string) (accept func()) {
 	k.t.Helper()
+	var refused bool
 	before := must(k.catalog.Read(k.t.Context(), catalog.Latest)).Revision
 	for _, name := range nodes {
 		harness.Must(k.t, k.Up.Release(name))
 	}
 	harness.Eventually(k.t, func() error {
 		era, err := catalog.Get(k.t.Context(), k.catalog, cluster.EraKey)
-		restored = isRefusing(k.Cluster, nodes[0])
-		if !restored && era.Revision <= before {
+		refused = isRefusing(k.Cluster, nodes[0])
+		if !refused && era.Revision <= before {
 			return errors.Join(err, errors.New("the cluster has neither gone on nor stopped"))
 		}
 		return nil
 	})
-	accept := func() {}
-	if restored {
-		_, accept = restore(k.t, k.Cluster)
+	k.t.Logf("needs a restore: %v", refused)
+	if !refused {
+		return func() {}
 	}
-	k.mustTake("snapshot number")
-	accept()
-	return restored
+	_, accept = restore(k.t, k.Cluster)
+	return accept
 }
 
 func isRefusing(c *harness.Cluster, node string) bool {
@@ -245,7 +245,9 @@ func TestNoIdentityIsGivenOutTwice(t *testing.T) {
 				harness.Must(t, os.Rename(copied, dir))
 			}
 			c.Restart("catalog-0")
-			t.Logf("needed a restore: %v", k.recover(nodes))
+			accept := k.recover(nodes...)
+			k.mustTake("snapshot number")
+			accept()
 			takeAll()
 		})
 	}

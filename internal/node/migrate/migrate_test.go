@@ -66,7 +66,9 @@ func newScene(t *testing.T, from level.Level) *scene {
 		s.Produce(s.behind)
 		s.Checkpoint(id)
 	}
-	s.Must(lanetest.SplitBands(t.Context(), s.Catalog))
+	if from <= lastWithoutBands {
+		s.Must(lanetest.SplitBands(t.Context(), s.Catalog))
+	}
 	s.lowerLevel()
 	return s
 }
@@ -76,7 +78,7 @@ func (s *scene) raiseStart(t *topic.Topic, start record.Offset) {
 	ctx, root := s.t.Context(), s.Table(t).Root
 	edit := index.NewReader(s.Store, 1<<20).Edit(t, root, s.Cluster.NewName)
 	s.Must(edit.RaiseStart(ctx, 0, start))
-	if s.from == 3 {
+	if s.from >= 3 {
 		s.Must(edit.CopyStarts(ctx))
 	}
 	must(s.Catalog.Commit(ctx, root.Swap(t.ID, must(edit.Write(ctx)), nil)))
@@ -110,8 +112,12 @@ func (s *scene) migrate() {
 	s.MoveTo(s.Catalog)
 }
 
-func fromEachLevel(t *testing.T, test func(*scene)) {
-	for from := level.Oldest; from < level.Newest; from++ {
+const lastWithoutBands level.Level = 3
+
+func fromEachLevel(t *testing.T, test func(*scene)) { fromEachLevelUpTo(t, level.Newest-1, test) }
+
+func fromEachLevelUpTo(t *testing.T, last level.Level, test func(*scene)) {
+	for from := level.Oldest; from <= last; from++ {
 		t.Run(fmt.Sprint("from level ", from), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { test(newScene(t, from)) })
 		})
@@ -437,7 +443,7 @@ func TestTheStatusSaysWhatEachRunningNodeReads(t *testing.T) {
 
 // Its offsets would otherwise be given out again.
 func TestAnEntryThatIsDamagedInThePauseStopsTheUpgradeUntilItIsBack(t *testing.T) {
-	fromEachLevel(t, func(s *scene) {
+	fromEachLevelUpTo(t, lastWithoutBands, func(s *scene) {
 		ctx := s.t.Context()
 		id, _ := s.behind.Place(0)
 		entries := must(s.Catalog.Read(ctx, catalog.Latest, id.After(0))).Ranges[0]

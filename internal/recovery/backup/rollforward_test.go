@@ -22,6 +22,8 @@ type claimer struct {
 	band lane.Band
 	era  cluster.Era
 	tip  *lane.BandEntry
+
+	committed lane.Position
 }
 
 // newClaimer returns one whose term is open, and is in an image.
@@ -42,11 +44,12 @@ func (c *claimer) commit(e *lane.BandEntry) {
 	part := c.band.Append(e.Position-1, [][]byte{e.Encode()})
 	must(c.node.member.CommitIn(c.ctx, c.era, cluster.NoObjects, catalog.Txn{If: part.If, Then: part.Then}))
 	c.tip = e
+	c.committed = e.Position
 }
 
 // claim stores the next one, in the second copy of a segment.
 func (c *claimer) claim() *lane.BandEntry {
-	e := must(c.tip.Claim(uint64(c.era), segment.Name(c.member.NewName()), 0, nil))
+	e := must(c.tip.Claim(uint64(c.era), segment.Name(c.member.NewName()), 0, nil)).Witnessing(c.committed)
 	c.tip = e.WithCopy(1)
 	must(0, c.store.Put(c.ctx, c.tip.Object(), segment.AppendTrailer(nil, [][]byte{e.Encode()})))
 	return c.tip

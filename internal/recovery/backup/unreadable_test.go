@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/test/catalogtest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestACatalogThatLacksAnUnreadableSegmentIsSealed(t *testing.T) {
@@ -24,4 +25,49 @@ func TestACatalogThatLacksAnUnreadableSegmentIsSealed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACatalogThatLacksAMissingSegmentIsSealedIfALaterClaimSawItCommitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		old := catalogtest.Copy(t, c.catalog)
+		c.commit(c.claim())
+		must(0, c.store.Delete(c.ctx, c.tip.Object()))
+		c.claim()
+		if _, err := c.startOn(old, c.store); !errors.Is(err, cluster.ErrLacksEntries) {
+			t.Errorf("a node got %v", err)
+		}
+	})
+}
+
+func TestACrashThatStrandsAClaimLeavesNoHoleAndNeedsNoRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		c.commit(c.claim())
+		committed := c.tip
+		neverStored := c.claim()
+		c.claim()
+		must(0, c.store.Delete(c.ctx, neverStored.Object()))
+		must(c.startOn(c.catalog, c.store))
+		c.tip = committed
+		c.wantTip(c.catalog)
+	})
+}
+
+// Catalog and bucket are the same as after that crash.
+func TestAPutBackIsNoticedThoughTheSegmentOfItsLastCommitsIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		c.commit(c.claim())
+		old := catalogtest.Copy(t, c.catalog)
+		lost, later := c.claim(), c.claim()
+		c.commit(lost)
+		c.commit(later)
+		must(0, c.store.Delete(c.ctx, lost.Object()))
+		var verdict error
+		if _, err := c.startOn(old, c.store); err == nil {
+			verdict = errors.New("a node serves a catalog that lacks two acknowledged segments")
+		}
+		knownbug.Shows(t, verdict)
+	})
 }

@@ -24,6 +24,8 @@ import (
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 )
 
+const firstWithBands level.Level = 4
+
 // asOfLevel returns an image of keys, or a backup, as the release of an earlier level would have written it.
 func asOfLevel(im *backup.Image, l level.Level) *backup.Image {
 	type identity struct {
@@ -36,9 +38,11 @@ func asOfLevel(im *backup.Image, l level.Level) *backup.Image {
 	}
 	im.Level = l
 	im.Items[slices.IndexFunc(im.Items, func(item catalog.Item) bool { return item.Key == cluster.IdentityKey })].Value = value
-	im.Anchor = nil
-	im.Items = byLane(im.Items, l)
-	im.Log = byLane(im.Log, l)
+	if l < firstWithBands {
+		im.Anchor = nil
+		im.Items = byLane(im.Items, l)
+		im.Log = byLane(im.Log, l)
+	}
 	if l == level.Oldest && !im.IsBackup() {
 		im.Items = slices.DeleteFunc(im.Items, func(item catalog.Item) bool {
 			return groupstore.Keys.Contains(item.Key) || strings.HasPrefix(item.Key, lane.CheckpointPrefix)
@@ -71,6 +75,11 @@ func makeImagesOfLevel(ctx context.Context, store *objstore.Memory, l level.Leve
 	var entries []catalog.Item
 	for _, object := range store.Objects(backup.Folder) {
 		im := must(backup.Decode(must(store.Get(ctx, object.Name, objstore.Whole))))
+		if im.OnlyEntries && l >= firstWithBands {
+			im.Level = l
+			must(0, store.Put(ctx, object.Name, im.Encode()))
+			continue
+		}
 		must(0, store.Delete(ctx, object.Name))
 		if im.OnlyEntries {
 			entries = append(entries, im.Log...)
@@ -78,6 +87,9 @@ func makeImagesOfLevel(ctx context.Context, store *objstore.Memory, l level.Leve
 		}
 		_, _, err := backup.Put(ctx, store, asOfLevel(im, l))
 		must(0, err)
+	}
+	if l >= firstWithBands {
+		return
 	}
 	for _, object := range slices.Backward(store.Objects(backup.Folder)) {
 		if im := must(backup.Decode(must(store.Get(ctx, object.Name, objstore.Whole)))); !im.IsBackup() {

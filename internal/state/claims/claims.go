@@ -7,6 +7,8 @@
 //   - A term has one claim for a position.
 //   - Claims are committed in order.
 //
+// A claim also says how far its band was committed when it was made, which proves the loss of an earlier one.
+//
 // So the result has every entry that was committed, and after those only some that could have been.
 // A restore calls this, and so does a node that rolls forward. See journal/restore-from-claims.md.
 package claims
@@ -96,7 +98,7 @@ func follow(era uint64, head Head, all []*lane.BandEntry, usable func(*lane.Band
 		if isLater || isBeyond {
 			s.Stranded = append(s.Stranded, c)
 		}
-		s.Lost = s.Lost || isLater
+		s.Lost = s.Lost || isLater || isBeyond && c.Committed > head.Position
 	}
 	return s
 }

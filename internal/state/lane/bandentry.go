@@ -11,7 +11,10 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-var bandEntryFormat = envelope.Format{Tag: "BE", Version: 1}
+var bandEntryFormat = envelope.Format{Tag: "BE", Version: 2, Oldest: 1}
+
+// committedSection is all that version 2 adds. An entry without it is of version 1.
+const committedSection = 1
 
 // Nobody is the Broker of an entry that no sequencer wrote.
 const Nobody int32 = -1
@@ -53,6 +56,8 @@ type BandEntry struct {
 	Era     uint64 // a cluster.Era
 	Segment string // the name of copy 0
 	Copy    uint8  // the copy that is known to be stored
+	// Committed is a position that was committed before the claim was made, or zero.
+	Committed Position
 
 	// Revision is that of the commit, in an entry from DecodeBandEntries. It is not stored.
 	Revision catalog.Revision
@@ -130,6 +135,14 @@ func (e *BandEntry) set(in *Entry) {
 	e.filled[in.Lane.InBand()] = in.Filled()
 }
 
+// Witnessing returns the claim, saying that its band is committed up to a position.
+// Only that tells a segment which is lost from one which was never stored.
+func (e *BandEntry) Witnessing(committed Position) *BandEntry {
+	witness := *e
+	witness.Committed = committed
+	return &witness
+}
+
 // WithCopy returns the claim as it is committed once that copy of its segment is stored.
 func (e *BandEntry) WithCopy(number uint8) *BandEntry {
 	named := *e
@@ -193,7 +206,11 @@ func (e *BandEntry) Size() int {
 
 // Encode returns the entry's stored form, for the catalog and for a trailer.
 func (e *BandEntry) Encode() []byte {
-	b := bandEntryFormat.Begin(make([]byte, 0, e.Size()))
+	format := bandEntryFormat
+	if e.Committed == 0 {
+		format = format.At(1)
+	}
+	b := format.Begin(make([]byte, 0, e.Size()))
 	b = append(b, byte(e.Kind))
 	b = binary.AppendUvarint(b, uint64(e.Band))
 	b = binary.AppendUvarint(b, uint64(e.Position))
@@ -209,12 +226,15 @@ func (e *BandEntry) Encode() []byte {
 	for _, part := range e.parts {
 		b = envelope.AppendBytes(b, part)
 	}
-	return bandEntryFormat.End(b, 0)
+	if e.Committed != 0 {
+		b = envelope.AppendSection(b, committedSection, binary.AppendUvarint(nil, uint64(e.Position-1-e.Committed)))
+	}
+	return format.End(b, 0)
 }
 
 // DecodeBandEntry reverses Encode. The BandEntry aliases data.
 func DecodeBandEntry(data []byte) (*BandEntry, error) {
-	payload, err := bandEntryFormat.Open(data)
+	payload, version, err := bandEntryFormat.OpenVersion(data)
 	if err != nil {
 		return nil, err
 	}
@@ -243,6 +263,14 @@ func DecodeBandEntry(data []byte) (*BandEntry, error) {
 			r.Fail()
 		}
 		e.filled[i] = view.Filled()
+	}
+	for tag, section := range r.Sections() {
+		if tag == committedSection && e.Kind == KindClaim {
+			e.Committed = e.Position - 1 - Position(section.AtMost(int64(e.Position-1)))
+		}
+	}
+	if (version == 1) != (e.Committed == 0) {
+		r.Fail()
 	}
 	if err := r.Close(); err != nil {
 		return nil, err

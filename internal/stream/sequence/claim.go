@@ -222,6 +222,7 @@ func (t *tenure) claim(o *offer, nowMs int64, unapproving bool) error {
 	if err != nil {
 		return err
 	}
+	entry = entry.Witnessing(t.committed.Position)
 	e := &openEntry{entry: entry, tentative: tentative, offer: o, claim: claim, withdrawn: len(o.report.Withdrawn)}
 	if err := t.extend(e); err != nil {
 		return err
