@@ -147,7 +147,7 @@ func (b *binder) spellingOf(f *Field, columns []column.Column, parent string, ta
 	return columns[i].Name
 }
 
-func sameInSQL(a, b string) bool { return a == b || foldCase(a) == foldCase(b) }
+func sameInSQL(a, b string) bool { return a == b || column.FoldCase(a) == column.FoldCase(b) }
 
 // columnFor returns the name of f's column, and its index or -1 if it is to be new.
 func (b *binder) columnFor(f *Field, columns []column.Column, taken map[string]use) (name string, index int) {

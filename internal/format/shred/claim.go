@@ -106,7 +106,7 @@ func (c *claimer) groups() (groups []*group) {
 			if parent.Kind != column.Struct || parent.Wire == wireUnion {
 				continue
 			}
-			key := jsonMember{structID(parent), foldCase(f.Name)}
+			key := jsonMember{structID(parent), column.FoldCase(f.Name)}
 			if byMember[key] == nil && f.Column != 0 {
 				byMember[key] = &group{member: jsonMember{key.parent, f.Name}}
 				groups = append(groups, byMember[key])
@@ -182,7 +182,7 @@ func (r *relater) noteBearers(fields [][]occurrence, displaced [][]displacedDefa
 				continue
 			}
 			sources[i] = append(sources[i], binding{o.plan, o.stored})
-			key := jsonMember{parents[o.within].stored.Column, foldCase(o.stored.Name)}
+			key := jsonMember{parents[o.within].stored.Column, column.FoldCase(o.stored.Name)}
 			h, known := last[key]
 			h.passed = h.passed || known && h.field != i
 			if !known || o.rank >= h.rank {
@@ -249,7 +249,7 @@ func (c *claimer) mayKeep(g *group, was, next int) bool {
 	}
 	// An older Protobuf row may have the new version's field among its leftovers, and no error that says so.
 	hasProtobuf := slices.ContainsFunc(g.sources, func(s binding) bool { return c.languageOf(s.plan) == Protobuf })
-	return !hasProtobuf && c.old.Edition == Edition && g.contested == nil && !c.drifted[was]
+	return !hasProtobuf && !c.old.isOutdated() && g.contested == nil && !c.drifted[was]
 }
 
 // holderFor returns the column that can have all of g's values, or 0. It prefers the present one, and then the newest.
@@ -368,7 +368,7 @@ func (c *claimer) addColumn(g *group, of *sort) int {
 	siblings := childrenOf(&c.layout.Typed, g.parentID())
 	wanted := g.member.name + "_" + string(added.Kind)
 	added.Name = wanted
-	for n := 2; c.paths[foldCase(path+added.Name)] || c.isTaken(*siblings, added.Name); n++ {
+	for n := 2; c.paths[column.FoldCase(path+added.Name)] || c.isTaken(*siblings, added.Name); n++ {
 		added.Name = fmt.Sprint(wanted, "_", n)
 	}
 	*siblings = append(*siblings, added)

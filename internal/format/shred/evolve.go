@@ -171,7 +171,7 @@ func Check(s Schema) error {
 	}
 	for _, p := range plans {
 		for _, f := range p.Root.Fields {
-			if len(f.Name) <= maxNameBytes && strings.HasPrefix(foldCase(f.Name), column.OwnPrefix) {
+			if len(f.Name) <= maxNameBytes && strings.HasPrefix(column.FoldCase(f.Name), column.OwnPrefix) {
 				return invalid(fmt.Errorf("the field name %q is reserved for the table's own columns", f.Name))
 			}
 		}

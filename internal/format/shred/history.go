@@ -84,10 +84,10 @@ func newHistory(l Layout, schemas []Schema) *history {
 
 // note adds the fields under parent, which have been bound.
 func (h *history) note(parent *Field) {
-	spares := map[string][]string{} // as foldCase gives them
+	spares := map[string][]string{} // as column.FoldCase gives them
 	for _, member := range parent.value().Fields {
 		if member.Wire == wireSpare {
-			name := foldCase(member.Name)
+			name := column.FoldCase(member.Name)
 			spares[name] = append(spares[name], member.Name)
 		}
 	}
@@ -97,7 +97,7 @@ func (h *history) note(parent *Field) {
 		}
 		m, f := h.meanings[member.Column], member.value()
 		if len(spares) > 0 {
-			m.rivals = append(m.rivals, spares[foldCase(member.Name)]...)
+			m.rivals = append(m.rivals, spares[column.FoldCase(member.Name)]...)
 		}
 		if !slices.Contains(m.fields, member.Name) {
 			m.fields = append(m.fields, member.Name)

@@ -120,7 +120,7 @@ func (f *Field) clone() *Field {
 // An inference first lists every field that could be added, and then chooses those that there is room for.
 type inference struct {
 	rows      int
-	paths     map[string]bool // as foldCase gives them
+	paths     map[string]bool // as column.FoldCase gives them
 	columns   int
 	nameBytes int
 	listed    []*candidate // each after its parent
@@ -150,15 +150,9 @@ func (in *inference) count(f *Field, path string) {
 
 func join(path, name string) string {
 	if path == "" {
-		return foldCase(name)
+		return column.FoldCase(name)
 	}
-	return path + "." + foldCase(name)
-}
-
-// foldCase makes alike all names that any engine takes for one. Java, for instance, lowers
-// İ to an i with a combining dot and a final Σ to ς, and then refuses the whole table.
-func foldCase(name string) string {
-	return strings.ReplaceAll(strings.ToLower(strings.ToUpper(name)), "\u0307", "")
+	return path + "." + column.FoldCase(name)
 }
 
 func (c *candidate) child(f *Field) *candidate {
@@ -256,7 +250,7 @@ func isIDName(name string) bool {
 
 // isColumnName reports whether engines can take a column of this name.
 func isColumnName(name string, topLevel bool) bool {
-	lower := foldCase(name)
+	lower := column.FoldCase(name)
 	reserved := topLevel && (strings.HasPrefix(lower, column.OwnPrefix) || slices.Contains(reservedNames, lower))
 	unspeakable := strings.ContainsAny(name, `"\`+"\ufffd") || strings.ContainsFunc(name, unicode.IsControl)
 	blank := strings.TrimSpace(name) == "" // Flink refuses the whole table

@@ -67,6 +67,7 @@ const (
 	reasonBackfill = "older rows are being backfilled, and the name returns when that is done"
 	reasonNoType   = "no one type holds all its values, or they are in different units"
 	reasonNoRoom   = "the table cannot fill it in for other versions of the schema"
+	reasonTwin     = "engines cannot tell it from another field's name, so its column has its id after it"
 )
 
 // Outgrown returns p.Outgrown for a table that gains files with the given statistics.
@@ -117,7 +118,12 @@ func (l Layout) Shown(n Naming) ([]column.Column, []Absence) {
 		v.claims[c.Parent] = append(v.claims[c.Parent], c)
 	}
 	notePaths(v.paths, l.Typed, "")
-	return v.members(l.Typed, 0, ""), v.away
+	// A struct that takes another name brings its members along, and "a.b" may be a field's name too.
+	shown, renamed := column.Distinct(v.members(l.Typed, 0, ""))
+	for _, name := range renamed {
+		v.away = append(v.away, Absence{name, reasonTwin})
+	}
+	return shown, v.away
 }
 
 // A view holds the state of one Shown.
@@ -147,20 +153,20 @@ func (v *view) flaw(id int) string {
 func (v *view) members(columns []column.Column, parentID int, path string) (shown []column.Column) {
 	names := map[int]string{}
 	claimed := map[string]int{} // by the name in one case: the column that has it, or 0
+	// The struct may be shown under another name than it has in the files, so its members' paths are noted again.
 	for _, c := range columns {
-		if slices.ContainsFunc(v.claims[parentID], func(claim Claim) bool { return claim.Column == c.ID }) {
-			delete(v.paths, foldCase(dotted(path, c.Name))) // its name in the files is free for another
-		}
+		isFree := slices.ContainsFunc(v.claims[parentID], func(claim Claim) bool { return claim.Column == c.ID })
+		v.paths[column.FoldCase(dotted(path, c.Name))] = !isFree
 	}
 	for _, c := range v.claims[parentID] {
-		v.paths[foldCase(dotted(path, c.Name))] = true
+		v.paths[column.FoldCase(dotted(path, c.Name))] = true
 	}
 	for _, c := range v.claims[parentID] {
-		claimed[foldCase(c.Name)] = v.grant(c, names, path)
+		claimed[column.FoldCase(c.Name)] = v.grant(c, names, path)
 	}
 
 	for _, c := range columns {
-		_, isClaimed := claimed[foldCase(c.Name)]
+		_, isClaimed := claimed[column.FoldCase(c.Name)]
 		switch {
 		case names[c.ID] != "":
 			c.Name = names[c.ID]
@@ -183,7 +189,7 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 
 	// A name that has moved keeps its place among the others.
 	for _, c := range columns {
-		holder := claimed[foldCase(c.Name)]
+		holder := claimed[column.FoldCase(c.Name)]
 		from := slices.IndexFunc(shown, func(s column.Column) bool { return s.ID == holder })
 		to := slices.IndexFunc(shown, func(s column.Column) bool { return s.ID >= c.ID })
 		if holder != 0 && to >= 0 && from > to {
@@ -228,10 +234,10 @@ func (v *view) within(c column.Column, path string) column.Column {
 // makeUp returns a name that no other column has.
 func (v *view) makeUp(path, wanted string) string {
 	name := wanted
-	for n := 2; v.paths[foldCase(dotted(path, name))]; n++ {
+	for n := 2; v.paths[column.FoldCase(dotted(path, name))]; n++ {
 		name = fmt.Sprint(wanted, "_", n)
 	}
-	v.paths[foldCase(dotted(path, name))] = true
+	v.paths[column.FoldCase(dotted(path, name))] = true
 	return name
 }
 
@@ -245,7 +251,7 @@ func dotted(path, name string) string {
 // SafeName returns the name under which engines can take a top-level column, in Iceberg and in
 // Parquet. It differs only for one that an earlier release gave a name which some engine reserves.
 func SafeName(name string, id int) string {
-	if id < column.FirstTypedID || !slices.Contains(reservedNames, foldCase(name)) {
+	if id < column.FirstTypedID || !slices.Contains(reservedNames, column.FoldCase(name)) {
 		return name
 	}
 	return fmt.Sprint(strings.TrimLeft(name, "_$"), "_", id)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tarnhq/tarn/internal/format/column"
 )
 
 // A .proto file does not say which of its messages are produced, and columns for
@@ -140,7 +142,7 @@ func (parent *claim) addMembers(f *Field) (claims []*claim) {
 		if member.awkward != nil || len(member.Name) > maxNameBytes {
 			continue
 		}
-		name := foldCase(member.Name)
+		name := column.FoldCase(member.Name)
 		c := cmp.Or(parent.under[name], &claim{field: member})
 		parent.under[name] = c
 

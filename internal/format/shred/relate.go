@@ -107,7 +107,9 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 		l, changed = replan(l, len(old.Plans), schemas)
 	}
 	changed = append(changed, l.reinstate()...)
-	l.Edition = Edition
+	if l.Edition < plansEdition { // a later one is for Reviewed to raise
+		l.Edition = Edition
+	}
 	tree, err := column.NewTree(l.Columns())
 	if err != nil {
 		return l, err

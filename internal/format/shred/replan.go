@@ -8,13 +8,17 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// Edition counts the releases that have changed what a schema or a value puts into columns. Raise it with
-// any such change. Relate then plans each schema of an older Layout again, and has all rows shredded again.
-// A field that gets another type gets another column, which takes its name once it is filled.
-const Edition = 1
+const (
+	// Edition counts the releases after which each stored Layout needs another look: see Reviewed.
+	Edition = 2
+	// plansEdition is the last that has changed what a schema or a value puts into columns. Raise it with
+	// any such change. Relate then plans each schema of an older Layout again, and has all rows shredded again.
+	// A field that gets another type gets another column, which takes its name once it is filled.
+	plansEdition = 1
+)
 
-// isOutdated reports whether l has columns from an earlier Edition, or from a repair.
-func (l Layout) isOutdated() bool { return l.Edition < Edition && len(l.Typed) > 0 }
+// isOutdated reports whether l has columns from before plansEdition, or from a repair.
+func (l Layout) isOutdated() bool { return l.Edition < plansEdition && len(l.Typed) > 0 }
 
 // replan returns l with its first count plans made again, and the columns whose values may change by that.
 // A plan stays as it is if its schema is gone, or lies beyond maxRelatedBytes.

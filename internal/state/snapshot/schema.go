@@ -100,6 +100,14 @@ func (w *Writer) Schema(ctx context.Context, prev State, layout shred.Layout, ba
 	return prev.Schema(layout, backfill, added...)
 }
 
+// checkSchemas keeps out of a commit any schema for which engines would refuse the table.
+func (d *draft) checkSchemas() error {
+	if err := d.schema.Check(); err != nil || d.Edition == shred.Edition {
+		return err
+	}
+	return d.metadata.MendSchemas()
+}
+
 // lacksRawTimestamps reports false if it cannot tell, which costs only an empty column.
 func (w *Writer) lacksRawTimestamps(ctx context.Context, s State) bool {
 	if s.Files > maxSurveyedFiles {

@@ -135,6 +135,9 @@ func (w *Writer) Commit(ctx context.Context, prev State, schema iceberg.Schema, 
 
 // upload adds metadata.json to the draft, and stores all that it has written.
 func (d *draft) upload(ctx context.Context) error {
+	if err := d.checkSchemas(); err != nil {
+		return fmt.Errorf("table %s: %w", d.table, err)
+	}
 	data := d.packer.Pack(d.metadata)
 	d.Metadata = d.folder() + iceberg.PackedName(d.Sequence, d.cfg.Cluster.NewName())
 	d.Checksum = checksum(data)

@@ -75,7 +75,7 @@ func (l Layouts) Current(ctx context.Context, t *topic.Topic, table *index.Table
 // grown returns old as t's settings, its schemas and a survey would have it.
 // Without a survey it gets no more columns.
 func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Survey) tablefile.Layout {
-	next, columns := old, t.Config.TableColumns()
+	next, columns := old.Reviewed(old.Version+1), t.Config.TableColumns()
 	next.Extra = true
 	next.Whole = columns == topic.ColumnsNone
 	switch {
@@ -87,7 +87,7 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 	if old.Whole && !next.Whole {
 		next = next.Reopened(old.Version + 1)
 	}
-	changed := next.Extra != old.Extra || next.Whole != old.Whole
+	changed := next.Extra != old.Extra || next.Whole != old.Whole || next.Edition != old.Edition
 
 	if survey != nil && !next.Whole {
 		evolved, err := l.Schemas.Evolve(t.Name, next, survey.Schemas())

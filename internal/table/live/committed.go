@@ -117,7 +117,7 @@ func (c *committed) loadStored(ctx context.Context, state snapshot.State) (Table
 }
 
 // loadUpgraded stands in for a table that an earlier release committed last. That may have left
-// a field's name on a column which lacks values, so the answer has the names of the next commit.
+// a field's name on two columns, or on one which lacks values, so the answer has the names of the next commit.
 func (c *committed) loadUpgraded(ctx context.Context) (Table, error) {
 	m, err := c.now(ctx, c.id)
 	if err != nil {
@@ -147,6 +147,9 @@ func (c *committed) loadUpgraded(ctx context.Context) (Table, error) {
 		return Table{}, err
 	}
 	metadata.SetSchema(next.base.Schema(next.layout, backfill))
+	if err := metadata.MendSchemas(); err != nil {
+		return Table{}, err
+	}
 
 	generation := c.cfg.Cluster.Generation()
 	object := metadataObject(c.id, c.cfg.Cluster.NewName())

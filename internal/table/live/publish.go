@@ -75,6 +75,9 @@ func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c content
 	name := cluster.NameOf(next.generation, uint64(snapshotID))
 	bucket, uploads := l.reader.Bucket, map[string][]byte{}
 	schema := c.base.Schema(c.layout, c.backfill, c.tail...)
+	if err := schema.Check(); err != nil {
+		return err
+	}
 	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: next.dateMs, NoHistory: true}
 	metadata.SetSchema(schema)
 	// A union read without rows has a snapshot too. Otherwise DuckDB would take the table to have

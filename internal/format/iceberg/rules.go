@@ -1,0 +1,52 @@
+package iceberg
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// ErrRefused means that engines would refuse a table with some schema.
+var ErrRefused = errors.New("the schema breaks Iceberg's rules")
+
+// Check returns ErrRefused unless each of s's columns has a sound type, and an id and a full name of its own.
+func (s Schema) Check() error {
+	if _, err := column.NewTree(s.Columns); err != nil {
+		return fmt.Errorf("%w: %v", ErrRefused, err)
+	}
+	if _, twins := column.Distinct(s.Columns); len(twins) > 0 {
+		return fmt.Errorf("%w: two columns are named %q", ErrRefused, twins[0])
+	}
+	return nil
+}
+
+// MendSchemas tells apart the columns to which an earlier release gave one name. Engines parse all of a table's
+// schemas, so that of an old snapshot would keep them from the newest too. It does not change the slices that m had.
+func (m *Metadata) MendSchemas() error {
+	m.Schemas = slices.Clone(m.Schemas)
+	for i, text := range m.Schemas {
+		s, err := decodeSchema(text)
+		if err != nil {
+			return err
+		}
+		if distinct, twins := column.Distinct(s.Columns); len(twins) > 0 {
+			m.Schemas[i] = Schema{ID: s.ID, Columns: distinct}.JSON()
+		}
+	}
+	return nil
+}
+
+func decodeSchema(text json.RawMessage) (Schema, error) {
+	var root schemaJSON
+	if err := json.Unmarshal(text, &root); err != nil {
+		return Schema{}, fmt.Errorf("iceberg: schema: %w", err)
+	}
+	if root.SchemaID == nil {
+		return Schema{}, errors.New("iceberg: a schema has no id")
+	}
+	table, err := columnOf(fieldJSON{Type: root})
+	return Schema{ID: *root.SchemaID, Columns: table.Children}, err
+}
