@@ -12,16 +12,26 @@ const maxBorrowedFields = 50_000
 
 // Backfills reports whether a table's old rows are to catch up with l's columns.
 // That takes _kafka_extra: without it, nothing tells which rows could gain.
-func (l Layout) Backfills() bool { return l.Extra && !l.Whole }
+// Whole is only for new values, so the rows from before it still catch up.
+func (l Layout) Backfills() bool { return l.Extra && (!l.Whole || l.FilledUntil > 0) }
+
+// LastFilling returns the newest version under which rows with leftovers can gain. A Whole layout does not grow.
+func (l Layout) LastFilling() int {
+	if l.Whole {
+		return l.Version - 1
+	}
+	return l.Version
+}
 
 // ForOldRows returns the layout under which to shred an old row again. It has l's
-// columns, and differs from l only in its plans and their Fills.
+// columns, and differs from l only in its plans and their Fills, and in that it fills them if l Backfills.
 //
 // An old row may have a field that only a later schema describes, beside one that
 // only an earlier one did, and it was never meant to fit the later one. So each
 // plan here has the fields of its other versions too, and requires none.
 func (l Layout) ForOldRows() Layout {
 	l = l.widened()
+	l.Whole = l.Whole && !l.Backfills()
 	for i, p := range l.Plans {
 		if p.Type == JSON {
 			l.Plans[i].Root = lenient(p.Root)

@@ -58,6 +58,7 @@ type claimer struct {
 	paths   map[string]bool
 	history *history
 	drifted map[int]bool
+	numbers map[int]bool // see onlyNumbers
 	// gaining are the columns that rows under old's plans are to gain.
 	gaining []int
 }
@@ -68,6 +69,7 @@ func (r *relater) claimNames(old Layout) (gaining []int, _ error) {
 	l := &r.layout
 	l.Typed = column.Clone(l.Typed) // r.tree points into the original
 	c := &claimer{relater: r, old: old, lastID: column.LastID(l.Typed), paths: map[string]bool{}, drifted: setOf(l.Drifted)}
+	c.numbers = l.onlyNumbers()
 	c.history = newHistory(*l, slices.Collect(maps.Values(r.schemas)))
 	notePaths(c.paths, l.Typed, "")
 
@@ -282,6 +284,10 @@ func (c *claimer) mixOf(g *group, present int) mix {
 		m.allAvro = m.allAvro && language == Avro
 		m.anyJSON = m.anyJSON || language == JSON
 		if next := c.sortOf(s.field, c.tree.Node(s.field.Column)); next.form != formNull || len(g.sources) == 1 {
+			if leaf := next.leaf(); leaf.form == formFractions {
+				leaf.Kind = column.Double
+				leaf.form = formPlain
+			}
 			m.sorts = append(m.sorts, next)
 		}
 	}
@@ -327,6 +333,8 @@ func (c *claimer) sortOf(f *Field, n *column.Node) *sort {
 		}
 	}
 	switch {
+	case c.drifted[n.ID] && c.numbers[n.ID]:
+		s.form = formFractions
 	case c.drifted[n.ID]:
 		s.form = formDrifted
 	case n.Kind == column.Map:

@@ -45,14 +45,17 @@ type tally struct {
 
 // noteMismatch gives the row an error, unless it turns out to have another. A column that does not have
 // its field's name may lack any value, so there it does nothing.
-func (s *Shredder) noteMismatch(f *field, reason string) {
+func (s *Shredder) noteMismatch(f *field, value []byte) {
 	for n := f.node; n != nil; n = n.Parent {
 		if s.unnamed[n.ID] {
 			return
 		}
 	}
-	s.noteLack(f.path, reason)
-	if s.survey != nil {
+	s.noteLack(f.path, jsonExpectations[f.Kind])
+	if f.allows(value) {
+		s.sighted.addOutgrown(f.node.ID)
+	}
+	if s.survey != nil && s.canInfer {
 		s.survey.addMismatch(f.node.ID, s.Event)
 	}
 }

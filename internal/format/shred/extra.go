@@ -191,7 +191,7 @@ func (s *Shredder) leftoverValue(f *field, rep uint8) {
 	s.skipValue(0)
 	malformed := s.misfits != misfits || s.at == len(s.in) && start > s.begin
 	if isRoot := f.node.Parent == nil; !isRoot && !malformed {
-		s.noteMismatch(f, jsonExpectations[f.Kind])
+		s.noteMismatch(f, s.in[start:s.at])
 	}
 	if s.extra.column == nil && f.borrowed && !malformed {
 		// The value breaks no rule of its schema, but only _kafka_value can show this part.

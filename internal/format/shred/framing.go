@@ -2,6 +2,7 @@ package shred
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"slices"
@@ -66,16 +67,36 @@ func (s *Shredder) findMessagePlan() *plan {
 	return &plans[i]
 }
 
-// unframedHeaders returns for each of a layout's Unframed schemas a SchemaHeader that names it.
-func unframedHeaders(l Layout) (headers [][]byte) {
-	for _, id := range l.Unframed[:min(len(l.Unframed), MaxUnframed)] {
-		headers = append(headers, binary.BigEndian.AppendUint32([]byte{namedByID}, uint32(id)))
+// BinaryVersions returns the Avro and Protobuf schemas that fill no column beyond a field id. A file
+// that ends with that column may have been written under any of them. They are ordered as Unframed is.
+func (l Layout) BinaryVersions(lastID int) (ids []int) {
+	for _, p := range slices.Backward(l.Plans) {
+		within := p.Type != JSON
+		p.Root.each(func(f *Field) { within = within && f.Column <= lastID })
+		if within && !slices.Contains(ids, p.SchemaID) {
+			ids = append(ids, p.SchemaID)
+		}
 	}
-	return headers
+	// The others come last, since -1 is the largest uint.
+	place := func(id int) uint { return uint(slices.Index(l.Unframed, id)) }
+	slices.SortStableFunc(ids, func(a, b int) int { return cmp.Compare(place(a), place(b)) })
+	return ids
 }
 
-// mayBeUnframed reports whether a value could be Avro or Protobuf that names no schema.
-func (s *Shredder) mayBeUnframed(value, header []byte) bool {
+// TryVersion adds the row of a value without a schema id, if one version reads every byte of it.
+func (s *Shredder) TryVersion(value []byte, id int) (row Row, fits bool) {
+	row, fits = s.tryUnframed(value, id)
+	if fits && s.keys != nil {
+		s.addKey(&row)
+	}
+	return row, fits
+}
+
+// MayBeUnframed reports whether a value could be Avro or Protobuf that names no schema.
+func (s *Shredder) MayBeUnframed(value, header []byte) bool {
+	if len(s.unframed) == 0 {
+		return false
+	}
 	name, size := parseSchemaName(value, false)
 	switch {
 	case size > 0 && s.plans[name] != nil, len(header) > 0:
@@ -96,26 +117,26 @@ func (s *Shredder) mayBeUnframed(value, header []byte) bool {
 
 // shredUnframed adds the row under the newest version that reads every byte of the value as a field of its own. If there
 // is none, or an older one reads the bytes as other values, it adds nothing, and the Row has only the work that was spent.
-func (s *Shredder) shredUnframed(value []byte) (row Row, fits bool) {
+func (s *Shredder) shredUnframed(value []byte, versions []int) (row Row, fits bool) {
 	name, size := parseSchemaName(value, false)
 	if size > 0 {
 		s.sighted.sight(name, value, nil) // it may well name a schema that the layout lacks
 	}
 	spent := 0
-	for i, header := range s.unframed {
-		row, fits = s.tryUnframed(value, header)
+	for i, id := range versions {
+		row, fits = s.tryUnframed(value, id)
 		spent += row.Entries
 		if !fits {
 			continue
 		}
 		// Protobuf's tags mean the same in all versions. Avro has only the order of its fields.
-		older := s.unframed[i+1:]
+		older := versions[i+1:]
 		if s.followed.Type == Avro && len(older) > 0 {
 			spent += s.findRival(value, older)
 			if s.rivals != nil {
 				break
 			}
-			row, _ = s.tryUnframed(value, header)
+			row, _ = s.tryUnframed(value, id)
 			spent += row.Entries
 		}
 		row.Entries = spent
@@ -124,9 +145,10 @@ func (s *Shredder) shredUnframed(value []byte) (row Row, fits bool) {
 	return Row{Entries: spent}, false
 }
 
-// tryUnframed adds the row under the version that a header names, if that reads every byte of the value.
-func (s *Shredder) tryUnframed(value, header []byte) (row Row, fits bool) {
-	row, _ = s.shredOnce(value, header)
+// tryUnframed adds the row under one version, if that reads every byte of the value.
+func (s *Shredder) tryUnframed(value []byte, id int) (row Row, fits bool) {
+	s.header = binary.BigEndian.AppendUint32(append(s.header[:0], namedByID), uint32(id))
+	row, _ = s.shredOnce(value, s.header)
 	fits = row.Unfit == nil && !s.metUnknownField && s.followed != nil
 	if fits {
 		// Bytes without a length would take a frame for their own. In any other schema, JSON fits only by accident.
@@ -143,15 +165,15 @@ func (s *Shredder) tryUnframed(value, header []byte) (row Row, fits bool) {
 
 // findRival takes back the row that was just added. It sets s.rivals if one of some older
 // versions gives the value other cells, and returns the work that it spent.
-func (s *Shredder) findRival(value []byte, older [][]byte) (spent int) {
+func (s *Shredder) findRival(value []byte, older []int) (spent int) {
 	newestID := s.followed.SchemaID
 	s.reading = slices.Grow(s.reading[:0], len(s.typed))[:len(s.typed)]
 	for i := range s.typed {
 		s.reading[i] = appendLastRow(s.reading[i][:0], &s.typed[i])
 	}
 	s.undoRow()
-	for _, header := range older {
-		row, fits := s.tryUnframed(value, header)
+	for _, id := range older {
+		row, fits := s.tryUnframed(value, id)
 		spent += row.Entries
 		if !fits {
 			continue

@@ -55,10 +55,11 @@ func (l Layout) CanInfer() bool { return l.Extra && !l.Whole && len(l.Plans) == 
 // old is left as it was.
 func Infer(old Layout, v *Survey) Layout {
 	if !old.CanInfer() {
-		return old
+		return NoteLeftovers(old, v)
 	}
 	l := inferMembers(old, v)
-	if l.addStrays(v) {
+	noted := l.noteLeftovers(v, old.Version+1)
+	if l.addStrays(v) || noted {
 		l.Version = old.Version + 1
 	}
 	// Only drift gives a field a second column, whose name another field may then want.
@@ -101,10 +102,7 @@ func inferMembers(old Layout, v *Survey) Layout {
 	if len(old.Typed) == 0 {
 		l.Edition = Edition
 	}
-	// Any other member would have got its column with the first event that had it.
-	if old.Inferred == nil || v.OldRows {
-		l.addGain(l.Version, addedColumns(l.Typed, column.LastID(old.Typed)))
-	}
+	l.awaitOlderRows(old)
 	return l
 }
 
@@ -171,16 +169,22 @@ func (in *inference) extend(c *candidate, seen *sighting) {
 			}
 		}
 		in.listMembers(c, seen)
-	case column.List:
-		in.extend(c.child(c.Fields[0]), cmp.Or(seen.element, new(sighting)))
-	case column.Map:
-		// A rival may have made this map since the survey, which then saw members.
-		values := valuesOf(seen)
-		if seen.element != nil {
-			values.absorb(seen.element)
-		}
-		in.extend(c.child(c.Fields[1]), values)
+	case column.List, column.Map:
+		in.extend(c.child(c.Fields[len(c.Fields)-1]), seen.entries(c.Kind))
 	}
+}
+
+// entries returns what was seen of the elements of a list, or the values of a map, that the plan has.
+func (seen *sighting) entries(kind column.Kind) *sighting {
+	if kind == column.List {
+		return cmp.Or(seen.element, new(sighting))
+	}
+	// The map may have been made since the survey, which then saw members.
+	values := valuesOf(seen)
+	if seen.element != nil {
+		values.absorb(seen.element)
+	}
+	return values
 }
 
 // listMembers lists those members of an object that are new, and can be columns.
@@ -257,17 +261,20 @@ func isColumnName(name string, topLevel bool) bool {
 	return !blank && !reserved && !unspeakable
 }
 
-// looksLikeData reports whether a member's name is such as 1043, user83921 or a UUID.
 func (in *inference) looksLikeData(m *sighting) bool {
+	steady := m.rows >= steadyRows && 2*m.rows >= in.rows
+	return isNumeric(m.name) && !steady
+}
+
+// isNumeric reports whether a member's name is such as 1043, user83921 or a UUID.
+func isNumeric(name string) bool {
 	digits := 0
-	for i := range len(m.name) {
-		if isDigit(m.name[i]) {
+	for i := range len(name) {
+		if isDigit(name[i]) {
 			digits++
 		}
 	}
-	numeric := digits >= dataDigits || digits > 0 && !strings.ContainsFunc(m.name, unicode.IsLetter)
-	steady := m.rows >= steadyRows && 2*m.rows >= in.rows
-	return numeric && !steady
+	return digits >= dataDigits || digits > 0 && !strings.ContainsFunc(name, unicode.IsLetter)
 }
 
 func isFlooded(object *sighting) bool {

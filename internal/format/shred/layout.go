@@ -66,6 +66,8 @@ type Layout struct {
 	// These decide the names that engines see: see names.go.
 	Claims []Claim `json:"claims,omitempty"`
 	Gains  []Gain  `json:"gains,omitempty"` // by their Version
+	// Leftovers decide which Gain a new column gets: see complete.go.
+	Leftovers Leftovers `json:"leftovers,omitzero"`
 	// Lacking are the columns that some plan should fill, and there was no room to describe how.
 	Lacking []int `json:"lacking,omitempty"`
 	// Retired are the columns that only the plans of an earlier Edition filled.
@@ -152,6 +154,8 @@ type Field struct {
 	Rest     bool  `json:"rest,omitempty"`      // Avro: bytes without a length, up to the value's end
 	OrNumber bool  `json:"or_number,omitempty"` // JSON: a string that takes a number too, as its text
 	Sole     bool  `json:"sole,omitempty"`      // Protobuf: the root of the message that a value without an index is
+	// Allows is the type that a JSON Schema declares, if an inferred column may hold less. String stands for any. See outgrow.go.
+	Allows column.Kind `json:"allows,omitempty"`
 	// Default is what an Implicit field has in place of zero, as it would be on the wire after its tag.
 	Default []byte `json:"default,omitempty"`
 

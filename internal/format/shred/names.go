@@ -257,16 +257,6 @@ func SafeName(name string, id int) string {
 	return fmt.Sprint(strings.TrimLeft(name, "_$"), "_", id)
 }
 
-// Reopened returns l for a table whose columns are filled again, after a time in which values were kept whole.
-func (l Layout) Reopened(version int) Layout {
-	var ids []int
-	for _, c := range l.Typed {
-		ids = append(ids, c.ID)
-	}
-	l.addGain(version, ids)
-	return l
-}
-
 // addGain notes that some members of structs are complete only from a version on. It changes no slice that l had.
 func (l *Layout) addGain(version int, ids []int) {
 	if len(ids) == 0 {
@@ -285,6 +275,7 @@ func (l *Layout) addGain(version int, ids []int) {
 		}
 	}
 	l.Gains = append(gains, Gain{version, sortedSet(ids)})
+	slices.SortFunc(l.Gains, func(a, b Gain) int { return a.Version - b.Version })
 }
 
 func setOf(ids []int) map[int]bool {

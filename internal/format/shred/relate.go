@@ -103,10 +103,13 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 	}
 	l.Version = old.Version + 1
 	var changed []int
+	firstNew := l.Related
 	if old.isOutdated() {
 		l, changed = replan(l, len(old.Plans), schemas)
+		firstNew = 0
 	}
 	changed = append(changed, l.reinstate()...)
+	l.noteAllowed(firstNew, schemas)
 	if l.Edition < plansEdition { // a later one is for Reviewed to raise
 		l.Edition = Edition
 	}
@@ -146,6 +149,7 @@ func (r *relater) noteGains(old Layout, changed []int) {
 		l.addGain(old.Refilled(), r.membersOf(l.filledColumns(old)))
 	}
 	l.addGain(l.Version, r.membersOf(slices.Concat(refilled, r.describedLate(old), old.mayHaveDrifted())))
+	l.awaitOlderRows(old)
 
 	// A column stays Lacking until it gets Fills, since the schema that tells of its default may not be read again.
 	isFilled := setOf(r.membersOf(filled))
@@ -200,8 +204,8 @@ func (r *relater) newlyFilled(old Layout) (ids []int) {
 	return ids
 }
 
-// describedLate returns the new columns whose values older rows may have among their leftovers.
-// An Avro value has none that a later version could describe.
+// describedLate returns the new columns whose values rows under older schemas may have among their
+// leftovers, which no Survey notes. An Avro value has none that a later version could describe.
 func (r *relater) describedLate(old Layout) (ids []int) {
 	isAvro := func(p Plan) bool { return p.Type == Avro }
 	added := r.layout.Plans[len(old.Plans):]

@@ -1,12 +1,46 @@
 package shred
 
+import (
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
 // Reviewed returns l as this Edition needs it, to be stored under the given version. That gives its
 // Iceberg schema a new id, so the table is committed again with today's names, even if it is idle.
-// A layout from before plansEdition is left to Relate.
+// Its rows with leftovers are read again too. A layout from before plansEdition is left to Relate.
 func (l Layout) Reviewed(version int) Layout {
 	if l.Edition < plansEdition || l.Edition >= Edition {
 		return l
 	}
 	l.Edition = Edition
+	if l.Inferred != nil && slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.Type == JSON }) {
+		l.Related = 0 // for noteAllowed
+	}
+	if missed := l.mayHaveMissed(); len(missed) > 0 {
+		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: slices.Min(missed) - 1})
+		l.addGain(version, missed)
+	}
 	return l
+}
+
+// mayHaveMissed returns the columns that a backfill of Edition 1 may have left null without an error.
+// It passed over the rows without a schema id whose version was no longer among Unframed.
+func (l Layout) mayHaveMissed() (ids []int) {
+	l, err := l.unpacked()
+	if err != nil || len(l.Unframed) == 0 {
+		return nil
+	}
+	tree, err := column.NewTree(l.Columns())
+	if err != nil { // it is malformed, which NewShredder reports
+		return nil
+	}
+	isFormer := func(plan int) bool { return !slices.Contains(l.Unframed, l.Plans[plan].SchemaID) }
+	complete := l.CompleteSince(0)
+	for _, f := range l.Fills {
+		if f.Column > complete && slices.ContainsFunc(f.Plans, isFormer) {
+			ids = append(ids, f.Column)
+		}
+	}
+	return (&relater{tree: tree}).membersOf(ids)
 }

@@ -51,7 +51,8 @@ type Shredder struct {
 	canInfer    bool
 	hasColumns  bool // for values
 	isWhole     bool
-	unframed    [][]byte // see framing.go
+	unframed    []int  // see framing.go
+	header      []byte // names the one of those that is being tried
 	foreign     []SchemaName
 	keys        *keyReader // nil if the layout has no schema for keys
 	survey      *Survey    // of members
@@ -155,7 +156,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		}
 	}
 	if layout.Extra {
-		s.unframed = unframedHeaders(layout)
+		s.unframed = layout.Unframed[:min(len(layout.Unframed), MaxUnframed)]
 	}
 	s.foreign = layout.Foreign
 	s.members = newJSONMembers(layout)
@@ -240,12 +241,18 @@ func (s *Shredder) finishRoot(root *field) {
 func (s *Shredder) Shred(value []byte) Row { return s.ShredNamed(value, nil) }
 
 // ShredNamed is Shred for an event that may have a SchemaHeader, whose value is given.
-func (s *Shredder) ShredNamed(value, header []byte) Row {
+func (s *Shredder) ShredNamed(value, header []byte) Row { return s.ShredAmong(value, header, nil) }
+
+// ShredAmong is ShredNamed with the versions, if it is given any, in place of the layout's Unframed.
+func (s *Shredder) ShredAmong(value, header []byte, versions []int) Row {
+	if versions == nil {
+		versions = s.unframed
+	}
 	var row Row
 	isUnframed := false
 	s.rivals = nil
-	if len(s.unframed) > 0 && s.mayBeUnframed(value, header) {
-		row, isUnframed = s.shredUnframed(value)
+	if s.MayBeUnframed(value, header) {
+		row, isUnframed = s.shredUnframed(value, versions)
 	}
 	if !isUnframed {
 		spent := row.Entries

@@ -21,12 +21,13 @@ type sort struct {
 type form uint8
 
 const (
-	formPlain   form = iota
-	formNull         // it never has a value
-	formJSON         // a string that holds JSON text
-	formUnion        // a struct of branches
-	formEmpty        // a boolean that stands for a record without fields
-	formDrifted      // its values have turned out to be of any type
+	formPlain     form = iota
+	formNull           // it never has a value
+	formJSON           // a string that holds JSON text
+	formUnion          // a struct of branches
+	formEmpty          // a boolean that stands for a record without fields
+	formDrifted        // its values have turned out to be of any type
+	formFractions      // a long whose values have turned out to be any numbers
 )
 
 func formOf(f *Field) form {

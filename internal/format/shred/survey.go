@@ -1,7 +1,6 @@
 package shred
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -38,13 +37,12 @@ const (
 type Survey struct {
 	// OnlySchemas leaves members alone.
 	OnlySchemas bool
-	// OldRows says that its rows are in the table already, so that others there may have the same members.
-	OldRows bool
 
 	schemas     []*Sighted
 	sampleBytes int
 
 	mismatches map[int]*tally // by the id of a column
+	outgrown   map[int]bool   // likewise: see outgrow.go
 
 	root      sighting
 	rows      int // that were shredded, with or without leftovers
@@ -54,7 +52,7 @@ type Survey struct {
 
 // Empty reports whether no member was left over, no schema sighted, and no column has mismatches to count.
 func (v *Survey) Empty() bool {
-	return len(v.root.members) == 0 && len(v.schemas) == 0 && !v.hasStrays()
+	return len(v.root.members) == 0 && len(v.schemas) == 0 && len(v.outgrown) == 0 && !v.hasStrays()
 }
 
 // A sighting sums up the values that were seen at one path.
@@ -74,8 +72,10 @@ type sighting struct {
 	byName  map[string]*sighting
 	element *sighting // of an array, or the values of a map
 
-	flooded    bool // and some members were forgotten
-	drainedRow int
+	hadDataKeys bool // that are not among its members
+	partial     bool // something else under it was not noted, or was forgotten
+	flooded     bool // and some members were forgotten
+	drainedRow  int
 }
 
 // member returns the sighting of one of o's members, or nil if there is no room for it.
@@ -89,10 +89,23 @@ func (v *Survey) member(o *sighting, name []byte) *sighting {
 	if !v.hasRoomIn(o) {
 		v.drain(o)
 	}
-	if len(name) > maxNameBytes || !v.admit(v.hasRoomIn(o)) {
+	if len(name) > maxNameBytes {
+		return nil
+	}
+	if !v.admit(v.hasRoomIn(o)) {
+		o.forget(string(name))
 		return nil
 	}
 	return o.addMember(string(name))
+}
+
+// forget records that o has had a member of which nothing more is known.
+func (o *sighting) forget(name string) {
+	if isNumeric(name) {
+		o.hadDataKeys = true
+	} else {
+		o.partial = true
+	}
 }
 
 // admit counts a new sighting, and reports whether it may be made. Without room it is overdrawn.
@@ -127,6 +140,7 @@ func (v *Survey) drain(o *sighting) {
 		if m.rows > 1 || m.rows == 0 && m.size() > 1 {
 			return false
 		}
+		o.forget(m.name)
 		delete(o.byName, m.name)
 		v.sightings -= m.size()
 		return true
@@ -163,6 +177,7 @@ func (v *Survey) element(a *sighting) *sighting {
 	if a.element == nil && v.admit(v.sightings < maxSightings) {
 		a.element = new(sighting)
 	}
+	a.partial = a.partial || a.element == nil
 	return a.element
 }
 
@@ -172,17 +187,22 @@ func (v *Survey) at(f *field) *sighting {
 	case f.parent == nil:
 		return &v.root
 	case f.parent.Kind == column.Struct:
-		return v.member(v.at(f.parent), []byte(f.Name))
+		object := v.at(f.parent)
+		m := v.member(object, []byte(f.Name))
+		if object != nil && m == nil {
+			object.partial = true // whatever f is called, since it is its members that go unseen
+		}
+		return m
 	}
 	return v.element(v.at(f.parent))
 }
 
 // Survey makes s report to v, until it is called again. v may be nil. It
-// reports members only if the layout CanInfer.
+// reports members only of the values that follow no schema.
 func (s *Shredder) Survey(v *Survey) {
 	s.sighted = v
 	s.survey = nil
-	if s.canInfer && v != nil && !v.OnlySchemas {
+	if s.inferred != nil && v != nil && !v.OnlySchemas {
 		s.survey = v
 	}
 }
@@ -191,14 +211,13 @@ func (s *Shredder) Survey(v *Survey) {
 func (s *Shredder) surveyLeftovers() {
 	s.survey.rows++
 	s.survey.overdraft = 0
-	if s.broken {
+	if s.broken || s.followed != nil {
 		return
 	}
 	places := s.extra.places
 	for i := range places {
 		p := &places[i]
-		// Some feeds have an array in every event, or many, that is always empty.
-		if p.leftover && p.form == formMember && !bytes.HasSuffix(p.text, []byte("[]")) {
+		if p.leftover && p.form == formMember {
 			s.in, s.at = p.text, 0
 			s.surveyMember(s.survey.at(places[p.parent].field))
 		}
@@ -303,6 +322,8 @@ func (seen *sighting) absorb(other *sighting) {
 	seen.fraction = seen.fraction || other.fraction
 	seen.small = seen.small || other.small
 	seen.wide = seen.wide || other.wide
+	seen.hadDataKeys = seen.hadDataKeys || other.hadDataKeys
+	seen.partial = seen.partial || other.partial
 	seen.flooded = seen.flooded || other.flooded
 	for _, m := range other.members {
 		mine := seen.byName[m.name]

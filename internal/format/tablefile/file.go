@@ -71,7 +71,7 @@ func newFile(layout Layout) (*file, error) {
 		paths = append(paths, pathOf(leaf))
 	}
 	refilled := layout.Refilled()
-	if layout.Whole {
+	if layout.Whole && !layout.Backfills() {
 		refilled = 0 // its rows get no fills, and need them if the columns come back
 	}
 	columns := schemaOf(layout)

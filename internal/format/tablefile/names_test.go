@@ -479,8 +479,8 @@ func TestARowThatALaterVersionWouldReadDifferentlyKeepsItsCells(t *testing.T) {
 	x.layout.Unframed = []int{1}
 	x.foldAsTheyAre("\x02\x04").register(versions[1])
 	x.layout.Unframed = []int{2, 1}
-	// The error says that it lacks the default.
-	x.backfill().want("b", "int: 2!").want("c", "int: null!")
+	// Its cells tell which version it is of, so it gets the default too.
+	x.backfill().want("b", "int: 2").want("c", "int: 9")
 }
 
 func TestAKeyGetsItsTextWhenItsVersionIsRegisteredLate(t *testing.T) {

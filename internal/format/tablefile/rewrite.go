@@ -50,13 +50,14 @@ const PauseWork = 1 << 20
 type Rewriter struct {
 	RewriteOptions
 	writer   *Writer
-	enums    []shred.Enum
+	layout   Layout
 	before   []column.Position // where the row begins in each leaf
 	gained   int64
 	pausedAt int64 // the work that was done by then
 
 	// The input's open page group, and its row that is being added.
 	old      *batch
+	planned  []int             // the schemas that its values without an id may have followed
 	sources  []source          // for each leaf of the output
 	from, to []column.Position // for each leaf of the input
 	inLists  []int             // for each new leaf in an old list, a leaf of the input that is beside it
@@ -78,7 +79,7 @@ func NewRewriter(layout Layout, options RewriteOptions) (*Rewriter, error) {
 	}
 	f.setOptions(options.Options)
 	f.sink = options.Out
-	r := &Rewriter{RewriteOptions: options, enums: layout.Enums, before: make([]column.Position, len(f.vectors))}
+	r := &Rewriter{RewriteOptions: options, layout: layout, before: make([]column.Position, len(f.vectors))}
 	shredder, err := shred.NewShredder(layout.ForOldRows(), f.tree, f.vectors)
 	if err != nil {
 		return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
@@ -178,13 +179,14 @@ func (r *Rewriter) Finish() ([]byte, Info, error) {
 // open makes b the input's page group.
 func (r *Rewriter) open(b *batch) error {
 	tree := r.writer.file.tree
-	if err := b.checkFits(tree, r.enums); err != nil {
+	if err := b.checkFits(tree, r.layout.Enums); err != nil {
 		return err
 	}
 	if r.Replace && slices.ContainsFunc(b.tree.Root.Children, func(n *column.Node) bool { return parquetName(n) != n.Name }) {
 		r.gained++ // the input may have the name that an engine refuses
 	}
 	r.old = b
+	r.planned = r.layout.BinaryVersions(column.LastID(b.tree.Root.Column.Children))
 	r.from = make([]column.Position, len(b.vectors))
 	r.to = make([]column.Position, len(b.vectors))
 	r.sources, r.inLists = r.sources[:0], r.inLists[:0]
@@ -249,13 +251,14 @@ func (r *Rewriter) oldBytes(leaf int) []byte {
 }
 
 // shredAgain stands in for Shredder.ShredNamed.
-func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
+func (r *Rewriter) shredAgain(value, schemaHeader []byte, commitMillis int64) shred.Row {
 	old := shred.Row{Shape: r.oldBytes(shapeLeaf), Unfit: r.oldBytes(errorLeaf)}
 	if extra := r.writer.file.tree.Node(column.ExtraID); extra != nil {
 		old.Extra = r.oldBytes(extra.Lo)
 	}
 	hasLeftovers := old.Shape == nil || old.Extra != nil || r.Hidden
-	if r.KeepCells || !hasLeftovers && !r.Refill {
+	staysWhole := r.layout.Whole && old.Shape == nil
+	if r.KeepCells || staysWhole && commitMillis >= r.layout.FilledUntil || !hasLeftovers && !r.Refill {
 		old.Entries = r.keepCells()
 		return old
 	}
@@ -265,7 +268,15 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 		r.before[i] = column.Position{Entry: len(vectors[i].Def), Value: vectors[i].Values()}
 	}
 	shredder := r.writer.shredder
-	row := shredder.ShredNamed(value, schemaHeader)
+	versions := r.versionsOf(old, value, schemaHeader)
+	read := func() shred.Row {
+		row := shredder.ShredAmong(value, schemaHeader, versions)
+		if staysWhole {
+			row.Shape = nil
+		}
+		return row
+	}
+	row := read()
 	filled, lost := r.compareCells()
 	if r.Replace && (row.Planned || value == nil) {
 		return r.replace(old, row, filled || lost)
@@ -273,7 +284,7 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 	if lost { // perhaps only an empty list that the release of format level 2 gave it
 		r.undo(row)
 		shredder.EmptyBorrowedLists = true
-		row = shredder.ShredNamed(value, schemaHeader)
+		row = read()
 		shredder.EmptyBorrowedLists = false
 		filled, lost = r.compareCells()
 	}
@@ -294,7 +305,8 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 		r.gained++
 	}
 	// The columns that it would have filled get their fields' names all the same.
-	if (filled || row.Lacks) && old.Unfit == nil {
+	unread := row.Unfit != nil && (!row.Planned || row.OverBound)
+	if (filled || row.Lacks || unread) && old.Unfit == nil {
 		old.Shape, old.Unfit = nil, []byte(notCaughtUp)
 		r.gained++
 	}

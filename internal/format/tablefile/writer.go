@@ -199,7 +199,7 @@ func (w *Writer) addValue(value, schemaHeader []byte, commitMillis int64) {
 	var row shred.Row
 	switch {
 	case w.rewriter != nil:
-		row = w.rewriter.shredAgain(value, schemaHeader)
+		row = w.rewriter.shredAgain(value, schemaHeader, commitMillis)
 	case w.earlier != nil && commitMillis < w.filledUntil:
 		row = w.earlier.ShredNamed(value, schemaHeader)
 		row.Shape = nil // the value is kept whole too, as the setting asks

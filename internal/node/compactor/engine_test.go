@@ -86,15 +86,17 @@ func (x *shop) settle(looks ...func()) {
 	}
 }
 
-// asOfFirstEdition stores the layout without what a release of shred.Edition 1 did not know.
-func (x *shop) asOfFirstEdition() {
+func (x *shop) asOfFirstEdition() { x.forgetLaterMembers(1) }
+
+// forgetLaterMembers stores the layout without what a release of shred.Edition 1 did not know.
+func (x *shop) forgetLaterMembers(edition int) {
 	table := x.table(x.orders)
 	text, err := json.Marshal(table.Layout)
 	x.must(err)
 	unknown := strings.NewReplacer(`"leftovers":`, `"-":`, `"allows":`, `"-":`)
 	var layout tablefile.Layout
 	x.must(json.Unmarshal([]byte(unknown.Replace(string(text))), &layout))
-	layout.Edition = 1
+	layout.Edition = edition
 	_, err = x.member.Commit(x.t.Context(), cluster.NoObjects, table.SetLayout(layout))
 	x.must(err)
 }

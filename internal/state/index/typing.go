@@ -39,6 +39,8 @@ func TypingOf(info *tablefile.Info) Typing {
 	}
 	// A row that has both is counted twice, which errs on the safe side.
 	leftovers := column.Filled(info.Stats, column.ValueID) + column.Filled(info.Stats, column.ExtraID)
+	// A tombstone that was kept whole has neither, and lacks its error and the text of its key.
+	leftovers = max(leftovers, info.Counts.Raw)
 	t := Typing{Done: max(info.Rows-leftovers, 0), OldestRefill: info.Refilled, NewestRefill: info.Refilled}
 	if leftovers == 0 {
 		return t
@@ -83,7 +85,7 @@ func (t Typing) Backfill(rows int64, layout tablefile.Layout) iceberg.Backfill {
 	if !layout.Backfills() || rows == 0 {
 		return b
 	}
-	if t.Oldest < layout.Version && t.Done < rows {
+	if t.Oldest < layout.LastFilling() && t.Done < rows {
 		b = iceberg.Backfill{Rows: rows - t.Done, Complete: t.Columns, Settled: t.Oldest}
 	}
 	if t.OldestRefill < layout.Refilled() {
@@ -129,7 +131,7 @@ func (e *Edit) backfill(ctx context.Context, nodes []*Node, layout tablefile.Lay
 	for _, n := range nodes {
 		part := n.Typing.Backfill(n.Rows(), layout)
 		partlyRefilled := n.Typing.OldestRefill < layout.Refilled() && n.Typing.NewestRefill >= layout.Refilled()
-		mixed := part.Rows > 0 && n.Typing.Newest >= layout.Version || partlyRefilled
+		mixed := part.Rows > 0 && n.Typing.Newest >= layout.LastFilling() || partlyRefilled
 		if mixed && !n.IsFile() {
 			// A page that cannot be read counts as behind altogether.
 			if children, err := e.children(ctx, n); err == nil {

@@ -25,6 +25,7 @@ type file struct {
 
 	oldestMs, newestMs int64 // of its entries
 
+	given   *tablefile.Layout // to be written under, or nil for the job's newest
 	layout  int               // the version of its writer's
 	survey  *shred.Survey     // of what its layout had no columns for, or nil
 	writer  *tablefile.Writer // until it is finished
@@ -46,9 +47,10 @@ type fault struct {
 // events first. If the layout cannot grow now, that table gets no file, since SQL
 // would miss the fields; the error tells why, and the other files are good.
 func (e *Encoder) encode(ctx context.Context, b batch, fetched map[segment.Ref]fetched) (files []*file, faults []fault, err error) {
-	drafts, faults := e.write(ctx, b, fetched)
+	drafts, faults := e.write(ctx, b, fetched, nil)
 
-	outgrown := map[*Job]bool{}
+	// A still newer layout would not do: it may lack a note of what the events leave over under it.
+	outgrown := map[*Job]*tablefile.Layout{}
 	for _, f := range drafts {
 		if f.survey != nil && !f.survey.Empty() {
 			layout, growErr := f.job.Grower.Grow(ctx, f.survey)
@@ -56,18 +58,20 @@ func (e *Encoder) encode(ctx context.Context, b batch, fetched map[segment.Ref]f
 				err = growErr
 				continue
 			}
-			outgrown[f.job] = layout.Version != f.layout
+			if layout.Version != f.layout {
+				outgrown[f.job] = &layout
+			}
 		}
-		if !outgrown[f.job] {
+		if outgrown[f.job] == nil {
 			files = append(files, f)
 		}
 	}
 
-	again := slices.DeleteFunc(slices.Clone(b), func(p piece) bool { return !outgrown[p.job] })
+	again := slices.DeleteFunc(slices.Clone(b), func(p piece) bool { return outgrown[p.job] == nil })
 	if len(again) > 0 {
 		// The second writing meets the same faults.
-		faults = slices.DeleteFunc(faults, func(f fault) bool { return outgrown[f.job] })
-		rewritten, moreFaults := e.write(ctx, again, fetched)
+		faults = slices.DeleteFunc(faults, func(f fault) bool { return outgrown[f.job] != nil })
+		rewritten, moreFaults := e.write(ctx, again, fetched, outgrown)
 		files = append(files, rewritten...)
 		faults = append(faults, moreFaults...)
 	}
@@ -77,17 +81,17 @@ func (e *Encoder) encode(ctx context.Context, b batch, fetched map[segment.Ref]f
 	return files, faults, err
 }
 
-// write makes a file for each of a batch's jobs, under the job's newest layout.
-func (e *Encoder) write(ctx context.Context, b batch, fetched map[segment.Ref]fetched) (files []*file, faults []fault) {
+// write makes a file for each of a batch's jobs, under the layout that is given for it, or else its newest.
+func (e *Encoder) write(ctx context.Context, b batch, fetched map[segment.Ref]fetched, layouts map[*Job]*tablefile.Layout) (files []*file, faults []fault) {
 	if err := e.cores.Acquire(ctx, 1); err != nil {
 		return nil, []fault{{b[0], err}}
 	}
 	defer e.cores.Release(1)
 
-	files, faults = e.encodeBlocks(ctx, b, fetched, false)
+	files, faults = e.encodeBlocks(ctx, b, fetched, layouts, false)
 	if e.reportMismatches(faults) {
 		// That may have been a flipped bit, and then any second try will do.
-		files, faults = e.encodeBlocks(ctx, b, fetched, true)
+		files, faults = e.encodeBlocks(ctx, b, fetched, layouts, true)
 		e.reportMismatches(faults)
 	}
 	return files, faults
@@ -105,7 +109,7 @@ func (e *Encoder) reportMismatches(faults []fault) (found bool) {
 
 // encodeBlocks checks each file as a whole. If it is careful, it also checks each
 // entry and each value by itself, so that a bad one does not fail its file.
-func (e *Encoder) encodeBlocks(ctx context.Context, b batch, fetched map[segment.Ref]fetched, careful bool) (files []*file, faults []fault) {
+func (e *Encoder) encodeBlocks(ctx context.Context, b batch, fetched map[segment.Ref]fetched, layouts map[*Job]*tablefile.Layout, careful bool) (files []*file, faults []fault) {
 	blocks := laneBlocks{fetched: fetched, careful: careful, arena: e.arenas.Get().(*[]byte)}
 	defer e.arenas.Put(blocks.arena)
 
@@ -118,7 +122,7 @@ func (e *Encoder) encodeBlocks(ctx context.Context, b batch, fetched map[segment
 		for _, pieces := range inLane.shares() {
 			job := pieces[0].job
 			if open[job] == nil {
-				open[job] = &file{job: job, meter: meter{ctx: ctx, job: job, swollen: e.swollen}, careful: careful}
+				open[job] = &file{job: job, given: layouts[job], meter: meter{ctx: ctx, job: job, swollen: e.swollen}, careful: careful}
 				defer open[job].meter.close()
 			}
 			f := open[job]
@@ -154,6 +158,9 @@ func (e *Encoder) encodeBlocks(ctx context.Context, b batch, fetched map[segment
 func (e *Encoder) add(f *file, pieces batch, records []slotBatches) (err error) {
 	if f.writer == nil {
 		layout := f.job.layout()
+		if f.given != nil {
+			layout = *f.given
+		}
 		if f.writer, err = e.writers.take(f.job.Topic, layout); err != nil {
 			return err
 		}

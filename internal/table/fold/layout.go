@@ -90,7 +90,7 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 	changed := next.Extra != old.Extra || next.Whole != old.Whole || next.Edition != old.Edition
 
 	if survey != nil && !next.Whole {
-		evolved, err := l.Schemas.Evolve(t.Name, next, survey.Schemas())
+		evolved, err := l.Schemas.Evolve(t.Name, next.Outgrow(survey), survey.Schemas())
 		if err != nil {
 			l.Logger.Error("a schema cannot become columns; values that use it are kept whole", "topic", t.Name, "error", err)
 		} else {
@@ -100,8 +100,13 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 	// Each step counts a version, and what it notes must be of the one that is stored.
 	changed = changed || next.Version != old.Version
 	next.Version = old.Version
-	if survey != nil && columns == topic.ColumnsAuto {
+	switch {
+	case survey == nil:
+		next = next.WithUnknownLeftovers()
+	case columns == topic.ColumnsAuto:
 		next = shred.Infer(next, survey)
+	default:
+		next = shred.NoteLeftovers(next, survey)
 	}
 	if changed || next.Version != old.Version {
 		next.Version = old.Version + 1
@@ -140,7 +145,8 @@ func (g *Grower) NewSurvey() *shred.Survey {
 	if g.layouts.Schemas == nil || !layout.Extra || layout.Whole {
 		return nil
 	}
-	return &shred.Survey{OnlySchemas: !g.infers}
+	// A table that has inferred columns may get more one day, and must know then what its rows have left over.
+	return &shred.Survey{OnlySchemas: !g.infers && layout.Inferred == nil}
 }
 
 // Grow returns a layout that is in the catalog, and has all the columns that the

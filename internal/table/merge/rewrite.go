@@ -161,7 +161,7 @@ func (r *rewrite) run(ctx context.Context, b *budget) error {
 	case rewriter.Gained() > 0, len(info.Splits) < r.in.footers[0].RowGroups():
 		return r.propose(ctx, index.Refilled, data, info)
 	}
-	return r.propose(ctx, index.Examined, nil, tablefile.Info{Layout: info.Layout, Refilled: info.Refilled, Rows: info.Rows, Stats: info.Stats})
+	return r.propose(ctx, index.Examined, nil, tablefile.Info{Layout: info.Layout, Refilled: info.Refilled, Rows: info.Rows, Counts: info.Counts, Stats: info.Stats})
 }
 
 // trimOnly proposes the file without its trimmed rows, and with the columns and cells that it has.
@@ -191,14 +191,11 @@ func (r *rewrite) trimOnly(ctx context.Context) error {
 // write puts the file's rows into a Rewriter. If they have members that should be
 // columns, it adds those to the table and begins again.
 func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
+	layout := r.grower.Layout()
 	for try := 1; ; try++ {
-		layout := r.grower.Layout()
 		var survey *shred.Survey
 		if try < maxWrites {
 			survey = r.grower.NewSurvey()
-		}
-		if survey != nil {
-			survey.OldRows = true
 		}
 		typing := r.file.Typing
 		rewriter, err := r.copy(ctx, layout, tablefile.RewriteOptions{
@@ -212,6 +209,7 @@ func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 		if err != nil || grown.Version == layout.Version {
 			return rewriter, err
 		}
+		layout = grown
 	}
 }
 
