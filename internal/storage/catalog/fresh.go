@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // Fresh lets concurrent callers share one call of a function without giving up
@@ -10,9 +11,10 @@ import (
 // arrived. Joining a call that is under way, as singleflight does, could miss
 // a write that was acknowledged in between.
 //
-// One call runs at a time. All who arrive meanwhile share the next.
+// One call runs at a time, unless f is Overlapping. All who arrive meanwhile share the next.
 type Fresh[T any] struct {
-	fn func(context.Context) (T, error)
+	fn           func(context.Context) (T, error)
+	overlapAfter time.Duration
 
 	mu      sync.Mutex
 	running bool
@@ -32,6 +34,12 @@ type freshCall[T any] struct {
 // who waited for it have given up.
 func NewFresh[T any](fn func(context.Context) (T, error)) *Fresh[T] {
 	return &Fresh[T]{fn: fn}
+}
+
+// Overlapping lets the next call begin once one has taken so long. It returns f, and must come before any Get.
+func (f *Fresh[T]) Overlapping(after time.Duration) *Fresh[T] {
+	f.overlapAfter = after
+	return f
 }
 
 // Get returns the result of a call that began after Get did. Others may hold
@@ -77,8 +85,15 @@ func (f *Fresh[T]) run() {
 		if call == nil {
 			return
 		}
+		var relief *time.Timer
+		if f.overlapAfter > 0 {
+			relief = time.AfterFunc(f.overlapAfter, f.run)
+		}
 		call.value, call.err = f.fn(call.ctx)
 		call.cancel()
 		close(call.done)
+		if relief != nil && !relief.Stop() {
+			return // another goroutine makes the further calls
+		}
 	}
 }

@@ -30,6 +30,11 @@ const (
 	basePatience     = time.Second
 	patiencePerMiB   = 60 * time.Millisecond
 	patiencePerEntry = 500 * time.Microsecond
+	// While all parts take longer than that, the store or the whole cluster is slow, and folding each twice would make it
+	// slower. A part is then overdue only at overdueFactor times what the last few took, up to maxSlowness times basePatience.
+	overdueFactor  = 2
+	slownessMemory = 4
+	maxSlowness    = 8
 )
 
 // A Helper is a broker that can fold parts of union reads.
@@ -48,6 +53,23 @@ type roster struct {
 	mu      sync.Mutex
 	running map[string]int       // parts, by address
 	resting map[string]time.Time // until when
+	// slowness is the moving mean of the time in which parts were folded, as a multiple of their patience.
+	slowness float64
+}
+
+func (r *roster) noteFolded(p *part, took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.slowness += (min(took.Seconds()/p.patience().Seconds(), maxSlowness) - r.slowness) / slownessMemory
+}
+
+// patience returns how long one broker may have a part before the next gets it too.
+func (r *roster) patience(p *part) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	usual := p.patience()
+	lately := time.Duration(overdueFactor * r.slowness * float64(usual))
+	return max(usual, min(lately, maxSlowness*basePatience))
 }
 
 // take picks the best of helpers for a part, leaving out those that have had it.
@@ -137,7 +159,7 @@ func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
 	defer cancel()
 
 	var tried []string
-	overdue := time.NewTimer(p.patience())
+	overdue := time.NewTimer(l.roster.patience(p))
 	defer overdue.Stop()
 	tryNext := func() {
 		helpers := l.helpers()
@@ -152,10 +174,14 @@ func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
 			return
 		}
 		tried = append(tried, address)
-		overdue.Reset(p.patience())
+		overdue.Reset(l.roster.patience(p))
 		tries.Go(func() {
 			defer l.roster.release(address)
+			began := time.Now()
 			r, err := l.ask(ctx, address, p)
+			if err == nil {
+				l.roster.noteFolded(p, time.Since(began))
+			}
 			outcomes <- outcome{address, r, err}
 		})
 	}

@@ -126,7 +126,7 @@ type Loader struct {
 }
 
 // views shares work among the loads of one table. Joining a load that is under
-// way could miss an event, so those who arrive meanwhile share the next.
+// way could miss an event, so those who arrive meanwhile share the next: see overlap.go.
 type views struct {
 	committed, union *catalog.Fresh[Table]
 	callers          *callers // of union
@@ -224,9 +224,9 @@ func (l *Loader) observe(namespace string, start time.Time, err error) {
 func (l *Loader) open(id topic.ID) *views {
 	return l.shelf.open(id, func(v *views) {
 		c := &committed{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
-		u := &union{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
+		u := &unions{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
 		v.committed = catalog.NewFresh(retrying(c.load))
-		v.union = catalog.NewFresh(retrying(u.load))
+		v.union = catalog.NewFresh(retrying(u.load)).Overlapping(overlapAfter)
 		v.callers = &u.callers
 	})
 }

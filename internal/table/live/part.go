@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -64,7 +65,7 @@ type piece struct {
 	// Holes has the runs of its files, and of what is in no file, that have holes.
 	Holes []tablefile.Run `json:"holes,omitempty"`
 
-	reused bool // it has been in an earlier load
+	reused atomic.Bool // it has been in an earlier load
 }
 
 // A file is one that is uploaded.

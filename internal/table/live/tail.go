@@ -80,6 +80,14 @@ type gap struct {
 	rank int
 }
 
+// cut returns some of g's entries, with their share of its size.
+func (g gap) cut(from, to lane.Position) gap {
+	g.bytes = int64(float64(g.bytes) * float64(to-from) / float64(g.To-g.From))
+	g.entries = min(g.entries, int64(to-from))
+	g.From, g.To = from, to
+	return g
+}
+
 // gaps returns what pieces leave of t's backlogs. If that is nothing, they hold each
 // of its offsets exactly once. This is the check on which every answer rests.
 func (t *tail) gaps(pieces []*piece) (gaps []gap, _ error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
@@ -14,38 +13,42 @@ import (
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
-// union loads one table of the namespace "live", one call at a time.
+// A union is one load of a table of the namespace "live".
 type union struct {
-	*Loader
-	id topic.ID
+	*unions
 
+	// The next load inherits these.
 	pieces    []*piece
-	list      string // the committed manifest list that was read last
+	folds     []*folding // whose pieces are yet to come
+	list      string     // the committed manifest list that was read last
 	manifests []iceberg.Manifest
 	last      answer
-	held      *holding // counts all of those
-
-	callers callers
 }
 
-func (u *union) load(ctx context.Context) (Table, error) {
-	u.builds.Inc()
-	defer u.builds.Dec()
-	defer func() { u.held.set(u.memory()) }()
+func (us *unions) load(ctx context.Context) (Table, error) {
+	us.builds.Inc()
+	defer us.builds.Dec()
+	m, err := us.now(ctx, us.id)
+	if err != nil {
+		return Table{}, err
+	}
+	t, err := us.survey(ctx, m)
+	if err != nil {
+		return Table{}, err
+	}
+	u := us.begin()
+	table, err := u.build(ctx, t)
+	us.end(u, err)
+	return table, err
+}
 
-	m, err := u.now(ctx, u.id)
-	if err != nil {
-		return Table{}, err
-	}
-	t, err := u.survey(ctx, m)
-	if err != nil {
-		return Table{}, err
-	}
-	u.pieces = t.usable(u.pieces)
+func (u *union) build(ctx context.Context, t *tail) (_ Table, err error) {
+	defer func() { u.held.set(u.memory()) }()
+	m := t.moment
+	u.update(func() { u.pieces = t.usable(u.pieces) })
 	// Engines tell tables apart by their UUID, and expect it never to change.
 	c := contents{union: true, uuid: uuid.NewSHA1(u.id, []byte("live")), base: m.Root.Iceberg}
 
@@ -66,8 +69,10 @@ func (u *union) load(ctx context.Context) (Table, error) {
 	if err := group.Wait(); err != nil {
 		return Table{}, err
 	}
-	u.list = c.base.List
-	u.manifests = manifests
+	u.update(func() {
+		u.list = c.base.List
+		u.manifests = manifests
+	})
 	c.manifests = manifests
 
 	if c.layout, err = u.renewPieces(ctx, t, grower.Layout()); err != nil {
@@ -78,9 +83,11 @@ func (u *union) load(ctx context.Context) (Table, error) {
 		return Table{}, err
 	}
 	c.backfill = u.backfill(ctx, t, c.layout)
-	if err := u.publish(ctx, &u.last, m, c); err != nil {
+	last := u.last
+	if err := u.publish(ctx, &last, m, c); err != nil {
 		return Table{}, err
 	}
+	u.update(func() { u.last = last })
 	return u.last.Table, u.confirm(ctx, m)
 }
 
@@ -99,6 +106,7 @@ func (u *union) memory() int64 {
 // What was finished is kept even if the rest fails, so a tail that outlasts one
 // request is done by the next.
 func (u *union) cover(ctx context.Context, t *tail) error {
+	defer u.update(func() { u.folds = nil })
 	gaps, err := u.checkedGaps(t)
 	if len(gaps) == 0 {
 		return err
@@ -110,28 +118,31 @@ func (u *union) cover(ctx context.Context, t *tail) error {
 	atOnce := min(partsPerHelper*len(u.helpers()), maxRunningParts)
 	identity := u.cfg.Cluster.Identity()
 
-	var mu sync.Mutex
+	folds := planFolds(gaps, u.folds, atOnce, u.cfg.DelegateBytes)
+	u.update(func() { u.folds = slices.Clone(folds) })
+
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for _, p := range cutParts(gaps, atOnce, u.cfg.DelegateBytes) {
-		if running.Err() != nil {
-			break
-		}
+	delegate := func(p part) (*result, error) {
+		p.Cluster = identity.ID
+		p.Epoch = identity.Epoch
+		p.Topic = u.id
+		p.Generation = t.fence.Generation
+		p.User = u.callers.lightest(u.loads)
+		return u.delegate(running, &p)
+	}
+	for _, f := range folds { // even after a failure, since a later load may be waiting to hear of each
 		group.Go(func() error {
-			p.Cluster = identity.ID
-			p.Epoch = identity.Epoch
-			p.Topic = u.id
-			p.Generation = t.fence.Generation
-			p.User = u.callers.lightest(u.loads)
-			r, err := u.delegate(running, p)
+			r, err := f.get(running, delegate)
 			if err != nil {
 				return err
 			}
 			if r.Costly {
 				return fmt.Errorf("%w: %w", ErrTooLarge, fold.ErrCostly)
 			}
-			mu.Lock()
-			defer mu.Unlock()
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			u.folds = slices.DeleteFunc(u.folds, func(other *folding) bool { return other == f })
 			for _, folded := range r.Pieces {
 				u.pieces = append(u.pieces, folded)
 				memory += folded.memory()
@@ -156,7 +167,7 @@ func (u *union) cover(ctx context.Context, t *tail) error {
 func (u *union) checkedGaps(t *tail) ([]gap, error) {
 	gaps, err := t.gaps(u.pieces)
 	if err != nil {
-		u.pieces = nil
+		u.update(func() { u.pieces = nil })
 	}
 	return gaps, err
 }
@@ -174,10 +185,9 @@ func (u *union) files(t *tail) (files []iceberg.DataFile) {
 	}
 	for _, p := range u.pieces {
 		source := "folded"
-		if p.reused {
+		if p.reused.Swap(true) {
 			source = "reused"
 		}
-		p.reused = true
 		for _, f := range p.Files {
 			add(source, f.proposal())
 		}
@@ -194,7 +204,9 @@ func (u *union) renewPieces(ctx context.Context, t *tail, known tablefile.Layout
 	}
 	withholds := func(f file) bool { return index.TypingOf(&f.Info).Withholds(f.Info.Rows, layout) }
 	count := len(u.pieces)
-	u.pieces = slices.DeleteFunc(u.pieces, func(p *piece) bool { return slices.ContainsFunc(p.Files, withholds) })
+	u.update(func() {
+		u.pieces = slices.DeleteFunc(u.pieces, func(p *piece) bool { return slices.ContainsFunc(p.Files, withholds) })
+	})
 	if len(u.pieces) == count {
 		return layout, nil
 	}
