@@ -30,13 +30,21 @@ func (r *run) keep(ctx context.Context, objects ...string) error {
 			continue
 		}
 		if err == nil {
-			err = r.store.Put(ctx, keptFolder+object, data)
+			err = r.keepOnce(ctx, keptFolder+object, data)
 		}
 		if err != nil {
 			return fmt.Errorf("keeping a copy of %s: %w", object, err)
 		}
 	}
 	return nil
+}
+
+// keepOnce leaves an earlier copy as it is. The object may have got worse since, or been put back.
+func (r *run) keepOnce(ctx context.Context, name string, data []byte) error {
+	if _, err := r.store.Get(inspect.Steadily(ctx), name, objstore.Whole); !errors.Is(err, objstore.ErrNotFound) {
+		return err
+	}
+	return r.store.Put(ctx, name, data)
 }
 
 // A stray is the blocks of a lane whose entries are lost. Their segments lie
@@ -79,7 +87,7 @@ func (r *run) keepStray(ctx context.Context, s stray) error {
 			}
 		}
 		if len(blocks) > 0 {
-			err = r.store.Put(ctx, fmt.Sprintf("%s%s.lane-%d", keptFolder, object, s.lane), blocks)
+			err = r.keepOnce(ctx, fmt.Sprintf("%s%s.lane-%d", keptFolder, object, s.lane), blocks)
 		}
 		return err
 	})

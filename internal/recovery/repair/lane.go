@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -128,7 +129,7 @@ func (l *laneLook) planSpills(ctx context.Context) (found int, _ error) {
 			l.mended(spill.Object, "dropped a spill whose events are all in their tables")
 		case !l.afterTables:
 			l.run.mu.Lock()
-			l.neededSpills[spill.Object] = l.id
+			l.neededSpills[l.id] = append(l.neededSpills[l.id], spill.Object)
 			l.run.mu.Unlock()
 		case !l.DryRun: // in which the tables' own findings say what would happen
 			l.unmended("%s is damaged, and has entries that a table of %s still lacks", spill.Object, l.tenants())
@@ -198,13 +199,15 @@ func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
 		return 1, nil
 	}
 	l.giveUp(object)
-	return 1, l.mend.HoldHot(l.memory.nextID)
+	return 1, l.mend.HoldHot(l.memory.nextID, object)
 }
 
 // damagedHot returns the object that an error of VerifyHot is about.
 func damagedHot(c *lane.Checkpoint, damage error) string {
+	// One name may be the beginning of another.
+	words := strings.Fields(strings.ReplaceAll(damage.Error(), ":", " "))
 	for _, carried := range c.Carried {
-		if strings.Contains(damage.Error(), carried.Object) {
+		if slices.Contains(words, carried.Object) {
 			return carried.Object
 		}
 	}

@@ -121,8 +121,8 @@ type run struct {
 
 	mu     sync.Mutex
 	report Report
-	// neededSpills are the damaged ones that a table lacked, with their lanes.
-	neededSpills map[string]lane.ID
+	// neededSpills are the damaged ones that a table lacked, by lane. The lanes of a band share those objects.
+	neededSpills map[lane.ID][]string
 }
 
 // Run repairs a cluster. An error means that it could not finish, and should be
@@ -153,7 +153,7 @@ func newRun(cfg Config) *run {
 	store := inspect.Store{Store: bounded{cfg.Store, semaphore.NewWeighted(maxRequests)}}
 	r := &run{
 		Config: cfg, store: store, index: index.NewReader(store, indexCacheBytes), snapshots: snapshot.NewReader(store, cfg.Bucket),
-		held: semaphore.NewWeighted(maxHeldBytes), rewriting: semaphore.NewWeighted(maxLoadedBytes), neededSpills: map[string]lane.ID{},
+		held: semaphore.NewWeighted(maxHeldBytes), rewriting: semaphore.NewWeighted(maxLoadedBytes), neededSpills: map[lane.ID][]string{},
 	}
 	r.lossCause = hole.LostObject
 	r.catchingUp = semaphore.NewWeighted(1)
@@ -217,11 +217,10 @@ func (r *run) run(ctx context.Context) error {
 
 	// A damaged spill can go once its tables have its events. If nothing is known
 	// of those, it was damaged after the tables were looked at.
-	lanes = slices.Compact(slices.Sorted(maps.Values(r.neededSpills)))
+	lanes = slices.Sorted(maps.Keys(r.neededSpills))
 	topics = slices.DeleteFunc(slices.Clone(topics), func(t *topic.Topic) bool {
-		for object, id := range r.neededSpills {
-			inLane := slices.ContainsFunc(t.Shares(), func(s topic.Share) bool { return s.Lane == id })
-			if inLane && !r.report.mentions(object) {
+		for _, share := range t.Shares() {
+			if slices.ContainsFunc(r.neededSpills[share.Lane], func(object string) bool { return !r.report.mentions(object) }) {
 				return false
 			}
 		}

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // A spill that lacked an entry would pass for sound, and nobody would look for that entry again.
@@ -119,5 +121,32 @@ func TestASpillThatIsNewerThanTheTranscriptIsWrittenAgainFromTheTrimmedEntries(t
 		}
 		s.Must(s.sweep())
 		s.expectWhole(nil)
+	})
+}
+
+func TestALostSpillIsDroppedFromEveryLaneThatSharesItsObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		wide := s.Create("wide", 3*lane.Slots)
+		s.Produce(s.orders, wide)
+		s.Checkpoint(0)
+		s.Produce(s.orders, wide)
+		lost := s.Checkpoint(0).Spills[0].Object
+		s.Checkpoint(0) // which moves the producers to another object
+		s.remove(lost)
+		// The lanes have been looked at before their tables have the events.
+		slow := objstore.NewFaulty(s.Store, 1)
+		slow.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
+			if c.Op == objstore.OpPut {
+				time.Sleep(time.Second)
+			}
+			return do()
+		})
+		s.repair(acceptLoss, func(cfg *repair.Config) { cfg.Store = slow })
+		for i, c := range must(lane.Log{Catalog: s.Catalog}.ReadBand(s.ctx, 0)).Checkpoints {
+			if slices.Contains(c.Objects(), lost) {
+				t.Errorf("lane %d still names it", i)
+			}
+		}
 	})
 }

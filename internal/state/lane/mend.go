@@ -42,6 +42,7 @@ type Mend struct {
 	fences bool   // an entry is appended after newest
 
 	respilled map[Spill][]*Entry // what is to be written in the place of each
+	staged    map[Spill]Spill    // and where that has been written
 }
 
 // NewMend begins one for a lane of b.
@@ -73,8 +74,8 @@ func (m *Mend) DeriveHot() bool {
 
 // HoldHot gives up the checkpoint's producers, but for those that the entries in
 // the catalog tell all about, and holds the rest. No id from nextID on may have
-// been handed out when the entries were read.
-func (m *Mend) HoldHot(nextID record.ProducerID) error {
+// been handed out when the entries were read. damaged is the checkpoint's Hot object, or one that it carries.
+func (m *Mend) HoldHot(nextID record.ProducerID, damaged string) error {
 	if len(m.entries) == 0 {
 		return fmt.Errorf("lane %d has a checkpoint but no entries", m.lane)
 	}
@@ -88,7 +89,7 @@ func (m *Mend) HoldHot(nextID record.ProducerID) error {
 	m.next.Position, m.next.Clock, m.next.Ends = newest.Position, known.Clock, known.Ends
 	m.next.HotBelowID = 0 // it has newer producers than the base
 	m.next.Cold = nil     // any of them may have returned since it was written
-	m.next.Hold = m.next.Hold.widened(min(nextID, m.storedBelow()), newest.TimeMs, m.base.Hot.Object)
+	m.next.Hold = m.next.Hold.widened(min(nextID, m.storedBelow()), newest.TimeMs, damaged)
 	return nil
 }
 
@@ -175,9 +176,11 @@ func (m *Mend) Stage(ctx context.Context, store objstore.Store, name string) err
 		m.next.Hot = u.add(m.hot)
 		m.next.Carried = nil
 	}
+	m.staged = map[Spill]Spill{}
 	for i, spill := range m.next.Spills {
 		if entries, ok := m.respilled[spill]; ok {
 			m.next.Spills[i] = u.spill(entries)
+			m.staged[spill] = m.next.Spills[i]
 		}
 	}
 	return u.put(ctx, store)
@@ -188,7 +191,7 @@ func (m *Mend) Appends() bool { return m.fences }
 
 // Txn returns the transaction that installs what was staged. The caller adds the guard for its name.
 // The band's other lanes may be busy, so after a conflict call it again. It fails with
-// catalog.ErrConflict once this lane has changed.
+// catalog.ErrConflict once what it mends has changed.
 func (m *Mend) Txn(ctx context.Context, cat catalog.Reader) (catalog.Txn, error) {
 	if err := m.catchUp(ctx, cat); err != nil {
 		return catalog.Txn{}, err
@@ -209,7 +212,7 @@ func (m *Mend) Txn(ctx context.Context, cat catalog.Reader) (catalog.Txn, error)
 	}, nil
 }
 
-// catchUp moves a Mend that fences past the entries which the band's other lanes have had since.
+// catchUp moves a Mend past the band's later checkpoints, and one that fences past the other lanes' entries too.
 func (m *Mend) catchUp(ctx context.Context, cat catalog.Reader) error {
 	ranges := []catalog.Range{catalog.Key(m.lane.checkpointKey())}
 	if m.fences {
@@ -220,7 +223,11 @@ func (m *Mend) catchUp(ctx context.Context, cat catalog.Reader) error {
 		return err
 	}
 	if view.First(0).Revision != m.base.revision {
-		return catalog.ErrConflict
+		newer, err := decodeCheckpoint(view.First(0))
+		if err != nil || !m.stillFits(newer) {
+			return catalog.ErrConflict // the next look finds out what it is
+		}
+		m.rebase(newer)
 	}
 	entries, err := DecodeBandEntries(slices.Concat(view.Ranges[1:]...))
 	if err != nil {
@@ -230,10 +237,64 @@ func (m *Mend) catchUp(ctx context.Context, cat catalog.Reader) error {
 		if e.Filled(m.lane) != 0 {
 			return catalog.ErrConflict
 		}
-		m.next.Clock = m.next.after(e.Lane(m.lane))
+		if e.Position > m.base.Position {
+			m.next.Clock = m.next.after(e.Lane(m.lane))
+		}
 		m.newest = e
 	}
 	return nil
+}
+
+// stillFits reports whether a later checkpoint has all that m replaces just as the base has it.
+// A busy band can make its checkpoints faster than a repair can look at one.
+func (m *Mend) stillFits(newer *Checkpoint) bool {
+	if newer.revision == 0 || newer.Hold != m.base.Hold || !slices.Equal(newer.Cold, m.base.Cold) {
+		return false
+	}
+	if m.hot == nil {
+		return true
+	}
+	carriedBefore := newer.Carried[:min(len(m.base.Carried), len(newer.Carried))]
+	hasUnseenEvents := m.fences && newer.Position > m.newest.Position && newer.Ends != m.next.Ends
+	return newer.Hot == m.base.Hot && slices.Equal(carriedBefore, m.base.Carried) && !hasUnseenEvents
+}
+
+// rebase makes m the successor of a checkpoint that it still fits.
+func (m *Mend) rebase(newer *Checkpoint) {
+	next := *newer
+	next.Cold = m.next.Cold
+	next.Hold = m.next.Hold
+	next.Spills = m.mendedSpills(newer.Spills)
+	switch {
+	case m.fences:
+		// Its producers are as of the lane's last event.
+		next.Hot = m.next.Hot
+		next.HotBelowID = m.next.HotBelowID
+		next.Carried = nil
+		next.Ends = m.next.Ends
+		if newer.Position <= m.newest.Position {
+			next.Clock = m.next.Clock
+		}
+	case m.hot != nil:
+		// Its producers are as of the base.
+		next.Hot = m.next.Hot
+		next.Carried = slices.Concat(m.next.Carried, newer.Carried[len(m.base.Carried):])
+	}
+	m.base = newer
+	m.next = next
+}
+
+// mendedSpills does to a later checkpoint's spills what m has done to those of the base.
+func (m *Mend) mendedSpills(spills []Spill) (mended []Spill) {
+	for _, spill := range spills {
+		isDropped := slices.Contains(m.base.Spills, spill) && !slices.Contains(m.next.Spills, spill)
+		if again, isReplaced := m.staged[spill]; isReplaced {
+			mended = append(mended, again)
+		} else if !isDropped {
+			mended = append(mended, spill)
+		}
+	}
+	return mended
 }
 
 // replay returns the lane's state at a position, with only those producers whose

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,11 +13,14 @@ import (
 )
 
 // mend installs a Mend of the lane as it is now, unless edit returns false.
-func (r *rig) mend(edit func(*Mend, *Checkpoint) bool) {
+func (r *rig) mend(edit func(*Mend, *Checkpoint) bool, meanwhile ...func(*Mend)) {
 	band := must(r.ReadBand(ctx, rigBand))
 	m := NewMend(rigLane, band)
 	if edit(m, band.Checkpoints[rigLane]) {
 		must(0, m.Stage(ctx, r.Store, r.name()))
+		for _, overtake := range meanwhile {
+			overtake(m)
+		}
 		r.writeOther(2) // the band does not wait for a repair
 		must(r.catalog.Commit(ctx, must(m.Txn(ctx, r.catalog))))
 	}
@@ -51,6 +55,19 @@ func TestLostProducersAreDerivedOrHeldAndNeverMisjudged(t *testing.T) {
 				answeredAfterLoss++
 			}
 		}
+		// The band is checkpointed while a mend is under way. One that fences allows no events meanwhile.
+		overtake := func(t *rapid.T) func(*Mend) {
+			return func(mend *Mend) {
+				for range rapid.IntRange(0, 2).Draw(t, "checkpoints meanwhile") {
+					if !mend.Appends() {
+						write(t)
+					}
+					r.writeOther(2)
+					r.stage(nil)
+					must(mend.Txn(ctx, r.catalog))
+				}
+			}
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"write": write, "write again": write, "and again": write,
 			"restart":    func(t *rapid.T) { *broker(t) = r.load() },
@@ -61,7 +78,7 @@ func TestLostProducersAreDerivedOrHeldAndNeverMisjudged(t *testing.T) {
 			},
 			"fold": func(*rapid.T) { r.folded = FoldedTo(1<<Slots-1, r.load().Head) },
 			"idle": func(t *rapid.T) { r.keepBusy(*broker(t), 2*IdleAfter+time.Minute) },
-			"lose hot": func(*rapid.T) {
+			"lose hot": func(t *rapid.T) {
 				r.mend(func(m *Mend, c *Checkpoint) bool {
 					switch {
 					case c.Hot.Object == "":
@@ -69,11 +86,11 @@ func TestLostProducersAreDerivedOrHeldAndNeverMisjudged(t *testing.T) {
 					case m.DeriveHot():
 						derived++
 					default:
-						must(0, m.HoldHot(1<<62))
+						must(0, m.HoldHot(1<<62, m.base.Hot.Object))
 						lost = true
 					}
 					return true
-				})
+				}, overtake(t))
 			},
 			"lose cold": func(t *rapid.T) {
 				r.mend(func(m *Mend, c *Checkpoint) bool {
@@ -82,7 +99,7 @@ func TestLostProducersAreDerivedOrHeldAndNeverMisjudged(t *testing.T) {
 						lost = true
 					}
 					return len(c.Cold) > 0
-				})
+				}, overtake(t))
 			},
 		})
 	}
@@ -104,7 +121,7 @@ func TestHoldSparesNewProducersAndEndsAfterADay(t *testing.T) {
 	r.send(s, Batch{Producer: 1, Count: 1})
 	r.send(s, Batch{Producer: 1, Sequence: 1, Count: 1})
 	r.checkpoint(s)
-	r.mend(func(m *Mend, _ *Checkpoint) bool { return !m.DeriveHot() && m.HoldHot(2) == nil })
+	r.mend(func(m *Mend, _ *Checkpoint) bool { return !m.DeriveHot() && m.HoldHot(2, m.base.Hot.Object) == nil })
 
 	expect(t, r.send(s, Batch{Producer: 1, Count: 1}), -1, ErrHeld)
 	expect(t, r.send(s, Batch{Producer: 2, Count: 1}), 2, nil)
@@ -127,7 +144,7 @@ func TestHoldSparesAProducerThatIsNewerThanTheLostCheckpoint(t *testing.T) {
 	r.send(s, Batch{Producer: 1, Count: 1})
 	r.send(s, Batch{Producer: 1, Sequence: 1, Count: 1})
 	r.checkpoint(s)
-	r.mend(func(m *Mend, _ *Checkpoint) bool { return !m.DeriveHot() && m.HoldHot(100) == nil })
+	r.mend(func(m *Mend, _ *Checkpoint) bool { return !m.DeriveHot() && m.HoldHot(100, m.base.Hot.Object) == nil })
 
 	s = r.load()
 	if got := r.send(s, Batch{Producer: 1, Sequence: 2, Count: 1}); !errors.Is(got.Err, ErrHeld) {
@@ -144,7 +161,7 @@ func TestProducersAreNotGivenUpBehindABatchThatCameMeanwhile(t *testing.T) {
 	r.send(s, Batch{Producer: 1, Count: 1})
 	r.checkpoint(s)
 	m := NewMend(rigLane, must(r.ReadBand(ctx, rigBand)))
-	must(0, errors.Join(m.HoldHot(2), m.Stage(ctx, r.Store, r.name())))
+	must(0, errors.Join(m.HoldHot(2, m.base.Hot.Object), m.Stage(ctx, r.Store, r.name())))
 	early := must(m.Txn(ctx, r.catalog))
 
 	r.send(s, Batch{Producer: 1, Sequence: 1, Count: 1})
@@ -153,5 +170,49 @@ func TestProducersAreNotGivenUpBehindABatchThatCameMeanwhile(t *testing.T) {
 	}
 	if _, err := m.Txn(ctx, r.catalog); !errors.Is(err, catalog.ErrConflict) {
 		t.Errorf("asking again gave %v", err)
+	}
+}
+
+func TestAMendOfSpillsKeepsThoseThatCameMeanwhile(t *testing.T) {
+	r := newRig()
+	s := r.load()
+	spill := func() []Spill {
+		r.keepBusy(s, 2*time.Second)
+		return r.checkpoint(s).Spills
+	}
+	var before, overtaking []Spill
+	for len(before) < 3 {
+		before = spill()
+	}
+	entries := must(r.ReadSpill(ctx, before[1]))
+	r.mend(func(m *Mend, _ *Checkpoint) bool {
+		m.DropSpill(before[0])
+		m.ReplaceSpill(before[1], entries)
+		return true
+	}, func(*Mend) { overtaking = spill() })
+
+	after := must(r.ReadCheckpoint(ctx, rigLane)).Spills
+	if len(after) != 3 || after[0].Extent == before[1].Extent || after[0].Newest != before[1].Newest || !slices.Equal(after[1:], overtaking[2:]) {
+		t.Errorf("the spills %v became %v", overtaking, after)
+	}
+}
+
+func TestAHoldIsNotInstalledOverEventsThatACheckpointHasTrimmedMeanwhile(t *testing.T) {
+	r := newRig()
+	r.folded = FoldedTo(0, 0)
+	s := r.load()
+	r.sendOnes(s, 0, 0, 2)
+	r.checkpoint(s)
+	m := NewMend(rigLane, must(r.ReadBand(ctx, rigBand)))
+	must(0, errors.Join(m.HoldHot(2, "damaged"), m.Stage(ctx, r.Store, r.name())))
+	if m.Hold().Object != "damaged" {
+		t.Errorf("the hold blames %s", m.Hold().Object)
+	}
+
+	r.send(s, Batch{Producer: 2, Count: 1})
+	r.writeOther(2)
+	r.stage(nil)
+	if _, err := m.Txn(ctx, r.catalog); !errors.Is(err, catalog.ErrConflict) {
+		t.Errorf("got %v", err)
 	}
 }

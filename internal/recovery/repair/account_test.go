@@ -1,0 +1,26 @@
+package repair
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+func TestASecondRepairLeavesTheKeptCopyAsItIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const object = "log/a"
+		store := objstore.NewMemory()
+		for _, left := range []string{"most of it", "less"} {
+			if err := store.Put(t.Context(), object, []byte(left)); err != nil {
+				t.Fatal(err)
+			}
+			if err := newRun(Config{Store: store}).keep(t.Context(), object); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if kept, err := store.Get(t.Context(), keptFolder+object, objstore.Whole); string(kept) != "most of it" {
+			t.Errorf("%q is kept (%v)", kept, err)
+		}
+	})
+}
