@@ -105,6 +105,13 @@ func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix st
 		for _, plan := range table.Layout.Plans {
 			inTable[schema.ID(plan.SchemaID)] = true
 		}
+		for _, key := range table.Layout.Keys {
+			inTable[schema.ID(key.ID)] = true
+		}
+		// These type no row, but consumers need them to decode the events that name them.
+		for _, foreign := range table.Layout.Foreign {
+			inTable[schema.ID(foreign.ID)] = true
+		}
 	}
 	purge, err := schemas.PlanPurge(ctx, schema.Selection{User: user, SubjectPrefix: subjectPrefix, InTable: inTable})
 	return schemas, purge, err

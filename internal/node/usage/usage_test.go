@@ -1,0 +1,35 @@
+package usage
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/table/tabletest"
+)
+
+func TestNoSchemaIsFreedThatATablesEventsName(t *testing.T) {
+	w := tabletest.New(t, time.Minute)
+	orders := w.Create("orders", 1)
+	_, registry, _, err := open(t.Context(), w.Cluster, w.Logger)
+	w.Must(err)
+	register := func(subject, kind string) schema.ID {
+		registered, err := registry.Register(t.Context(), subject, schema.Draft{Text: `"` + kind + `"`})
+		w.Must(err)
+		return registered.ID
+	}
+	unused := register("orders-old", "double")
+	_, err = w.Catalog.Commit(t.Context(), w.Table(orders).SetLayout(shred.Layout{
+		Version: 1,
+		Keys:    []shred.KeySchema{{ID: int(register("orders-key", "string"))}},
+		Foreign: []shred.SchemaName{{ID: int(register("orders-eu-value", "long"))}},
+	}))
+	w.Must(err)
+
+	_, purge, err := PlanSchemas(t.Context(), w.Cluster, "", "orders-", w.Logger)
+	if err != nil || !slices.Equal(purge.Schemas, []schema.ID{unused}) {
+		t.Errorf("schemas %v would be removed, and only %d is unused (%v)", purge.Schemas, unused, err)
+	}
+}
