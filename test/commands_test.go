@@ -53,7 +53,7 @@ func TestEverydayCommands(t *testing.T) {
 		t.Errorf("produce printed %q", got)
 	}
 	wantFailure("saved", "produce", "orders", "--partition", "7", "x")
-	wantOutput("events 4", "topic", "describe", "orders")
+	wantOutput("offsets 4", "topic", "describe", "orders")
 	wantOutput("retention.ms 3600000", "topic", "describe", "orders")
 
 	wantLines("a b c d", "consume", "orders", "--exit")

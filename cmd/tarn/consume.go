@@ -13,7 +13,7 @@ type consumeCmd struct {
 	kafkaFlags
 	Topic string `arg:"" help:"Topic to read."`
 
-	From      string  `default:"start" help:"Where each partition begins: start, end, an offset, --from=-N for its last N, a duration ago such as 10m, or an RFC 3339 time."`
+	From      string  `default:"start" help:"Where each partition begins: start, end, an offset, --from=-N for its last N offsets, a duration ago such as 10m, or an RFC 3339 time."`
 	Partition []int32 `short:"p" placeholder:"N" help:"Partitions to read. Default: all."`
 	Group     string  `short:"g" placeholder:"NAME" help:"Join this consumer group, resume from its offsets, and commit what was printed."`
 	Count     int     `short:"n" placeholder:"N" help:"Stop after this many events."`

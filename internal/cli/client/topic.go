@@ -60,13 +60,14 @@ func (b Brokers) DescribeTopic(ctx context.Context, out io.Writer, topic string)
 		if err != nil {
 			return topicError(topic, err, "")
 		}
-		var events int64
+		// Compaction and other holes leave fewer events than offsets, and the protocol does not tell how many.
+		var offsets int64
 		for _, s := range spans {
-			events += s.end - s.start
+			offsets += s.end - s.start
 		}
 
 		table := newTable(out)
-		fmt.Fprintf(table, "topic\t%s\npartitions\t%d\nevents\t%d\n", topic, len(detail.Partitions), events)
+		fmt.Fprintf(table, "topic\t%s\npartitions\t%d\noffsets\t%d\n", topic, len(detail.Partitions), offsets)
 		for _, resource := range configs {
 			for _, setting := range resource.Configs {
 				fmt.Fprintf(table, "%s\t%s\n", setting.Key, setting.MaybeValue())
