@@ -109,10 +109,10 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 }
 
 func (a *audit) run(ctx context.Context) error {
-	if _, err := cluster.Join(ctx, a.Catalog, a.Store); inspect.Unreachable(err) {
+	if err := a.join(ctx); inspect.Unreachable(err) {
 		return err
 	} else if err != nil {
-		// Whatever else this catalog says is about some other bucket.
+		// Whatever else this catalog says is about some other bucket, or out of date.
 		a.findings[finding{Violation: Violation{"cluster", err.Error()}}] = true
 		return nil
 	}

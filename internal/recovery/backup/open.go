@@ -63,6 +63,15 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 // of it. Marks are far rarer than Images. A running node notices a catalog that goes
 // back, and whatever starts calls this before it writes.
 func VerifyCatalog(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
+	known, err := ImagedRevision(ctx, c, store)
+	if err != nil || known == 0 {
+		return err
+	}
+	return c.VerifyReached(ctx, known)
+}
+
+// ImagedRevision returns that of the newest Image of the cluster's epoch, or zero.
+func ImagedRevision(ctx context.Context, c *cluster.Cluster, store objstore.Store) (catalog.Revision, error) {
 	// There are two listings, since the next stamp would cover up for good what a short one has missed.
 	var newest [2]catalog.Revision
 	var errs [2]error
@@ -71,11 +80,7 @@ func VerifyCatalog(ctx context.Context, c *cluster.Cluster, store objstore.Store
 		listings.Go(func() { newest[i], errs[i] = newestOf(ctx, store, c.Identity().Epoch) })
 	}
 	listings.Wait()
-	known := max(newest[0], newest[1])
-	if err := cmp.Or(errs[0], errs[1]); err != nil || known == 0 {
-		return err
-	}
-	return c.VerifyReached(ctx, known)
+	return max(newest[0], newest[1]), cmp.Or(errs[0], errs[1])
 }
 
 // newestOf returns the revision of an epoch's newest Image, or zero.
