@@ -32,6 +32,8 @@ type occasion int
 const (
 	// onSchedule: if anything has changed since the last.
 	onSchedule occasion = iota
+	// whenLost: if no Image is left that a restore could begin with. The cursor cannot tell that.
+	whenLost
 	// whenQuiet: if anything has changed since any of those that are kept.
 	whenQuiet
 )
@@ -63,24 +65,30 @@ func (r *Recorder) keepMarks(ctx context.Context) error {
 func (r *Recorder) keepBackups(ctx context.Context) error {
 	var due [whenQuiet + 1]time.Time
 	var settled catalog.Revision // how far the transcript was when it last needed no backup
+	var looked catalog.Revision  // and when the bucket was last listed
 	for backoff.Sleep(ctx, time.Second) == nil {
 		held, heldFor := r.entriesTurn.held()
 		h := r.entriesTurn.current()
 		now := onSchedule
 		if time.Since(h.advanced) > r.cfg.BackupEvery/quietPart && settled != h.through {
 			now = whenQuiet
+		} else if time.Now().Before(due[onSchedule]) && looked != h.through {
+			now = whenLost
 		}
 		standsIn := !r.cfg.Preferred() && heldFor < settleIn
 		if !held || standsIn || r.cfg.Cluster.ReadOnly() || time.Now().Before(due[now]) {
 			continue
 		}
 		wrote, err := r.backUpIfNeeded(ctx, now, h.through)
+		looked = h.through
+		due[whenLost] = time.Now().Add(markEvery)
 		switch {
 		case err != nil:
+			looked = 0
 			due[now] = time.Now().Add(min(retryBackup, r.cfg.BackupEvery))
-		case now != whenQuiet:
+		case now == onSchedule:
 			due[now] = time.Now().Add(r.cfg.BackupEvery)
-		case !wrote:
+		case now == whenQuiet && !wrote:
 			settled = h.through
 		}
 		if err := r.handle(ctx, err); err != nil {
@@ -115,6 +123,10 @@ func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through cat
 	switch now {
 	case onSchedule:
 		needed = upToDate == 0 || leftOver
+	case whenLost:
+		needed = !slices.ContainsFunc(all, func(s source) bool {
+			return s.since <= emptyCatalog && !s.hasOnlyEntries() && s.epoch == r.cfg.Cluster.Identity().Epoch
+		})
 	case whenQuiet:
 		needed = upToDate < keptBackups || leftOver
 	}
