@@ -69,15 +69,14 @@ func TestANodeThatTimesItsCallsHearsOfBreaks(t *testing.T) {
 
 func TestACatalogThatIsPutBackRepeatsNoProducerID(t *testing.T) {
 	forEachFleet(t, func(t *testing.T, f *fleet) {
-		survivor := f.start(1)
-		old := catalogtest.Copy(t, f.address.current())
 		ofDeadNode := NewProducerIDs(succeeded(Join(t.Context(), f.address, f.store)))
+		old := catalogtest.Copy(t, f.address.current())
 		var last record.ProducerID
 		for range 1000 {
 			last = succeeded(ofDeadNode.Next(t.Context()))
 		}
 		f.putBackAtOnce(old)
-		if next := succeeded(NewProducerIDs(survivor.Cluster).Next(t.Context())); next <= last {
+		if next := succeeded(NewProducerIDs(f.start(1).Cluster).Next(t.Context())); next <= last {
 			t.Errorf("id %d follows %d", next, last)
 		}
 	})
