@@ -19,6 +19,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tarnhq/tarn/internal/api/sqlbox"
+	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/cli/shell"
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/node/login"
@@ -33,7 +34,7 @@ type cli struct {
 	// to tune a query. See journal/skipping-in-sql.md.
 	Verbose   bool   `help:"After each result, say on stderr how many files it needed. The prompt always does."`
 	Cluster   string `placeholder:"FILE" help:"The cluster.json of a cluster, or its folder. Default: the cluster that a plain 'tarn up' started."`
-	Iceberg   string `placeholder:"URL" help:"The REST catalog to ask, in place of --cluster."`
+	Iceberg   string `address:"" placeholder:"URL" help:"The REST catalog to ask, in place of --cluster."`
 	TempDir   string `placeholder:"DIR" help:"Where to keep fetched data until the command ends. Default: the system's temporary folder."`
 	MaxDisk   size   `default:"8GiB" help:"The most to keep there."`
 	MaxMemory size   `placeholder:"SIZE" help:"DuckDB's memory limit. Default: most of the machine's. With --serve, all that one query's process may hold; default: 2GiB."`
@@ -63,8 +64,9 @@ func main() {
 	case slices.Equal(os.Args[1:], []string{sandboxArgument}):
 		run = runSandboxed
 	default:
-		kong.Parse(&flags, kong.Name("tarn sql"), kong.DefaultEnvars("TARN"), kong.Description(
+		parsed := kong.Parse(&flags, kong.Name("tarn sql"), kong.DefaultEnvars("TARN"), kong.Description(
 			"Answer SQL over topics. A topic's name means live.<topic>, which has every acknowledged event; tables.<topic> is the committed table."))
+		command.PreferCommandLine(parsed)
 	}
 
 	// When a reader such as head leaves, there is still a folder to remove.

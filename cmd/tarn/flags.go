@@ -5,9 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"slices"
 
-	"github.com/alecthomas/kong"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tarnhq/tarn/internal/cli/client"
@@ -116,31 +114,11 @@ func catalogOf(info up.Info, prefix string) catalogFlags {
 	}
 }
 
-// How firmly a flag was given.
-const (
-	unset = iota
-	inEnvironment
-	onCommandLine
-)
-
-// firmness returns that of the firmest among the named flags.
-func firmness(parsed *kong.Context, names ...string) int {
-	if slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && slices.Contains(names, p.Flag.Name) }) {
-		return onCommandLine
-	}
-	for _, flag := range parsed.Flags() {
-		if slices.Contains(names, flag.Name) && slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
-			return inEnvironment
-		}
-	}
-	return unset
-}
-
 // kafkaFlags are for commands that need only the Kafka protocol, and so can work
 // with a cluster that has no cluster.json.
 type kafkaFlags struct {
 	command.ClusterFlags
-	Bootstrap []string `placeholder:"HOST:PORT" help:"Brokers to ask, in place of --cluster."`
+	Bootstrap []string `address:"" placeholder:"HOST:PORT" help:"Brokers to ask, in place of --cluster."`
 }
 
 func (f kafkaFlags) brokers() (client.Brokers, error) {

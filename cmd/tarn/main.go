@@ -81,6 +81,7 @@ func main() {
 	parsed, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
 	parser.FatalIfErrorf(refuseEmpty(parsed))
+	command.PreferCommandLine(parsed)
 	command.Run(parsed, flags.LogFlags)
 }
 

@@ -13,7 +13,7 @@ import (
 
 type nodeCmd struct {
 	command.ClusterFlags
-	URL     string         `name:"url" placeholder:"URL" help:"Any broker's HTTP port, in place of --cluster."`
+	URL     string         `address:"" name:"url" placeholder:"URL" help:"Any broker's HTTP port, in place of --cluster."`
 	List    nodeListCmd    `cmd:"" default:"1" aliases:"ls" help:"List the brokers and compactors, and say why any is avoided."`
 	Drain   nodeDrainCmd   `cmd:"" help:"Move all work off a broker or compactor, and keep it off, also after a restart."`
 	Undrain nodeUndrainCmd `cmd:"" help:"Let a drained node have work again."`

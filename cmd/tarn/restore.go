@@ -35,10 +35,10 @@ type durableFlags struct {
 // find points f at the cluster that path names, or at the default one, unless
 // its own flags say where to go. The command line beats the environment.
 func (f *durableFlags) find(parsed *kong.Context, path string) error {
-	direct, named := firmness(parsed, "catalog", "s3-endpoint", "s3-bucket"), firmness(parsed, "cluster")
+	direct, named := command.Firmness(parsed, "catalog", "s3-endpoint", "s3-bucket"), command.Firmness(parsed, "cluster")
 	if direct > named {
 		return nil
-	} else if direct == named && named != unset {
+	} else if direct == named && named != command.Unset {
 		return errors.New("give either --cluster, or --catalog and the store's flags; their TARN_ variables count too")
 	}
 	info, err := up.Find(path)
@@ -49,8 +49,10 @@ func (f *durableFlags) find(parsed *kong.Context, path string) error {
 	return nil
 }
 
+func (f durableFlags) bucketSettings() objstore.S3Config { return *cmp.Or(f.bucket, new(f.settings())) }
+
 func (f durableFlags) with(ctx context.Context, log *slog.Logger, do func(catalog.Catalog, objstore.Store) error) error {
-	store, err := objstore.NewS3(ctx, *cmp.Or(f.bucket, new(f.settings())))
+	store, err := objstore.NewS3(ctx, f.bucketSettings())
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const registryTimeout = 30 * time.Second
 
 type schemaCmd struct {
 	command.ClusterFlags
-	Registry string          `placeholder:"URL" help:"A broker's HTTP address, in place of --cluster."`
+	Registry string          `address:"" placeholder:"URL" help:"A broker's HTTP address, in place of --cluster."`
 	Import   schemaImportCmd `cmd:"" help:"Copy all schemas from another registry, with their ids, versions and compatibility levels. Run it again to copy what is new."`
 }
 

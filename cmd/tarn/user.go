@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tarnhq/tarn/internal/cli/client"
+	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -69,7 +70,7 @@ type userRescueCmd struct {
 }
 
 func (c *userRescueCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context, user *userCmd) error {
-	if firmness(parsed, "bootstrap") > firmness(parsed, "cluster", "catalog") {
+	if command.Firmness(parsed, "bootstrap") > command.Firmness(parsed, "cluster", "catalog") {
 		return errors.New("a rescue does not go through the brokers; in place of --bootstrap, give --catalog and the store's flags")
 	}
 	if err := c.find(parsed, user.Cluster); err != nil {
