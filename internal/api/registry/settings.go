@@ -60,7 +60,11 @@ func getMode(s *schema.Set, r *http.Request) (any, error) {
 }
 
 func (h *handler) setMode(r *http.Request) (any, error) {
-	var body struct{ Mode string }
+	var body struct {
+		Mode string
+		// LastID is Tarn's own: the highest id of the registry that is about to be imported.
+		LastID schema.ID
+	}
 	if err := decode(r, &body); err != nil {
 		return nil, err
 	}
@@ -69,6 +73,9 @@ func (h *handler) setMode(r *http.Request) (any, error) {
 		return nil, fmt.Errorf(`%w: the request has no "mode"`, schema.ErrInvalidMode)
 	}
 	_, err := h.Schemas.SetMode(r.Context(), subjectOf(r), mode, flag(r, "force"))
+	if err == nil && mode == schema.Import && subjectOf(r) == schema.Global && body.LastID > 0 {
+		err = h.Schemas.ReserveIDs(r.Context(), body.LastID)
+	}
 	return object{"mode": mode}, err
 }
 

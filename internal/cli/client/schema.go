@@ -43,7 +43,7 @@ func ImportSchemas(ctx context.Context, from, to *sr.Client) (added int, err err
 		// Even after an interrupt, since no producer can add a schema in import mode.
 		err = errors.Join(err, to.SetMode(context.WithoutCancel(ctx), sr.ModeReadWrite)[0].Err)
 	}()
-	if err := to.SetMode(sr.WithParams(ctx, sr.Force), sr.ModeImport)[0].Err; err != nil {
+	if err := beginImport(ctx, to, wanted); err != nil {
 		return 0, fmt.Errorf("beginning the import: %w", err)
 	}
 	before := len(present)
@@ -51,6 +51,15 @@ func ImportSchemas(ctx context.Context, from, to *sr.Client) (added int, err err
 	importer.copyVersions(ctx)
 	importer.copyLevels(ctx, from)
 	return len(present) - before, errors.Join(append(importer.errs, ctx.Err())...)
+}
+
+// beginImport also reserves the ids. Events carry that of a version which is refused, so no other schema may get it.
+func beginImport(ctx context.Context, to *sr.Client, wanted schemaVersions) error {
+	lastID := 0
+	for _, v := range wanted {
+		lastID = max(lastID, v.ID)
+	}
+	return to.Do(sr.WithParams(ctx, sr.Force), http.MethodPut, "/mode", map[string]any{"mode": sr.ModeImport, "lastId": lastID}, nil)
 }
 
 func listSchemaVersions(ctx context.Context, registry *sr.Client) (schemaVersions, error) {

@@ -68,13 +68,14 @@ func change[T any](ctx context.Context, r *Registry, plan func(*Set) (T, edit, e
 				return none, err
 			}
 			ops := e.ops()
-			if len(ops) == 0 {
+			if len(ops) == 0 && e.skipTo <= s.lastID {
 				return result, nil
 			}
 			next := s.head.after(token)
 			if len(e.removed) > 0 {
 				next.Skipped = s.lastID // or the highest id would be given out again
 			}
+			next.Skipped = max(next.Skipped, e.skipTo)
 			doubted, txn = nil, catalog.Txn{
 				If:   []catalog.Cond{catalog.Unchanged(headKey, s.revision)},
 				Then: append(ops, catalog.Put(headKey, headFormat.Marshal(next))),

@@ -211,3 +211,9 @@ func (r *Registry) SetMode(ctx context.Context, subject string, mode Mode, force
 		return old, e, err
 	})
 }
+
+// ReserveIDs keeps the ids up to last from going to new schemas. An import can still give them.
+func (r *Registry) ReserveIDs(ctx context.Context, last ID) error {
+	_, err := change(ctx, r, func(*Set) (ID, edit, error) { return last, edit{skipTo: last}, nil })
+	return err
+}

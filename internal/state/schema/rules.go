@@ -19,6 +19,7 @@ type edit struct {
 	subject *Subject // replaces the one of its name
 	schema  *Schema  // is new
 	removed []string // keys that are purged; such an edit has nothing else
+	skipTo  ID       // no new schema may get an id up to this
 }
 
 func (e edit) ops() (ops []catalog.Op) {
@@ -87,7 +88,9 @@ func (s *Set) checkWritable(subject string) error {
 // register makes c a version of a subject, unless it is one already.
 func (s *Set) register(ctx context.Context, name string, d Draft, c candidate) (Version, edit, error) {
 	subject := s.copyOf(name)
-	if v, ok := s.matchGUID(subject.Upto(Live), c); ok && (d.ID <= 0 || d.ID == v.ID) {
+	// An import can bring one schema in two spellings, each with an id of its own.
+	wanted := slices.DeleteFunc(slices.Clone(subject.Upto(Live)), func(v Version) bool { return d.ID > 0 && v.ID != d.ID })
+	if v, ok := s.matchGUID(wanted, c); ok {
 		return v, edit{}, nil
 	}
 	// Where no version can be added, the producers of a misprint keep its id.
