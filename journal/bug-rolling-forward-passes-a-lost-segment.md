@@ -2,29 +2,23 @@
 
 **Found by** independent review of the code, and then shown on real processes.
 
-**How it showed.** The catalog was put back by eight events, and the first one's segment had a bad bit in its trailer. The nodes started with a warning. All eight were gone, and their offsets went to new events.
+**How it showed.** The catalog was put back by eight events, and the first one's segment had a bad bit in its trailer, or was missing. The nodes started. All eight were gone, and their offsets went to new events.
 
-**Cause.** A restore takes a trailer that it cannot read for a loss. Rolling forward took it for a segment that was never stored.
-
-**Fix.** It now seals the catalog, so that a restore skips the offsets, salvages the later events and gives an account. Leaving the holes itself would have been a second restore, with no account and no operator.
-
-To seal for every such trailer was too much: one bad bit and a restart would need a restore. So a segment is passed if an entry in the catalog or in its trails names it, and no band has claims beyond a missing one.
-
-**Cost.** A catalog that lost nothing is sealed if, at a cold start, a segment above the horizon has no readable trailer, and either no entry names it or the crash has stranded a claim. Nothing tells that from a put-back.
-
-## A segment that is missing
-
-It showed in the same way. But claims beyond a missing one are also what any crash under load leaves, since uploads overtake each other.
+**Cause.** A restore takes claims beyond a missing one for a loss. Rolling forward took them for what any crash under load leaves, since uploads overtake each other. Nothing stored told the two apart.
 
 | Option | Verdict |
 |---|---|
-| Seal, or leave a hole, as a restore does | A plain power cut would need an operator, or leave gaps in the offsets |
+| Seal, or leave a hole, for any stranded claim, as a restore does | A plain power cut would need an operator, or leave gaps in the offsets |
 | Go by how much later the stranded claims were made | A slow upload looks the same |
-| **A claim says how far its band was committed when it was made** | Three bytes in each claim, and format level 5 |
+| Seal for an unreadable trailer, unless the catalog or its trails name the segment and no claim is stranded | Built, and taken out. It sealed a sound catalog in 3 of 8 runs of `TestNoDamageGivesAWrongAnswer`. A trail can be damaged too, and no entry names a segment that was never committed, or that has only late claims |
+| **A claim says how far its band was committed when it was made** | |
 
-A stranded claim that has seen the missing one committed proves a loss, to a node that rolls forward and to a restore alike.
+**Fix.** A stranded claim that has seen the missing one committed proves a loss, by one rule for a node that rolls forward and for a restore.
+The node seals the catalog, so that a restore skips the offsets, salvages the later events and gives an account.
 
-**What no rule can tell.** If every later claim was made while the lost one was still open, catalog and bucket are byte for byte those of a crash. That is about the last upload's time before a put-back.
-To close it, each acknowledgement would have to wait for a second object, stored after the commit, and that one could be lost too. It stays [a known issue](../docs/reference/known-issues/lost-put-back-with-its-last-segment.md).
+**Cost.** Three bytes in each claim, and format level 5.
 
-**Tests.** `TestACatalogThatLacksAMissingSegmentIsSealedIfALaterClaimSawItCommitted`, `TestACrashThatStrandsAClaimLeavesNoHoleAndNeedsNoRestore`, `TestAPutBackPastALostSegmentRepeatsNoOffset`, `TestACatalogThatLacksAnUnreadableSegmentIsSealed`, `TestADamagedSegmentWhoseEntryIsTrimmedCallsForNoRestore`.
+**What no rule can tell.** If no claim of the band was made after the lost one's commit, catalog and bucket are byte for byte those of a crash. That is its last segment, and those that were uploaded beside it.
+To close that, each acknowledgement would have to wait for a second object, stored after the commit, and that one could be lost too. It stays [a known issue](../docs/reference/known-issues/lost-put-back-with-its-last-segment.md).
+
+**Tests.** `TestACatalogThatLacksAnUnreadableSegmentIsSealed`, `TestACatalogThatLacksAMissingSegmentIsSealedIfALaterClaimSawItCommitted`, `TestACrashThatStrandsAClaimLeavesNoHoleAndNeedsNoRestore`, and on real processes `TestAPutBackPastALostSegmentRepeatsNoOffset`.

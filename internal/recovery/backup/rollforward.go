@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -44,6 +45,10 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 	if err != nil {
 		return err
 	}
+	// Damage alone must not call for a restore. If the catalog has lost such a segment's commit, later claims prove it.
+	if len(found.Unreadable) > 0 {
+		r.log.Warn("cannot read the claims of some segments; going on without them", "error", fmt.Sprintf("%.1000v", errors.Join(found.Unreadable...)))
+	}
 	// The topics are read after the heads, so they show every deletion that has taken a band's entries away.
 	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, topic.Keys)
 	if err != nil {
@@ -52,21 +57,15 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 	topics := topic.ReadableSet(view.Ranges[0])
 
 	var lacking [][]*lane.BandEntry
-	lacksAClaim := false
 	for band, sequel := range found.Bands {
 		head := anchor.Heads[band]
 		switch {
 		case damaged[band], isDropped(topics, band, head):
-			continue
 		case sequel.IsProvenBeyond(head):
 			return fmt.Errorf("band %d ends at position %d: %w", band, head.Position, cluster.ErrLacksEntries)
 		case len(sequel.Entries) > 0:
 			lacking = append(lacking, sequel.Entries)
 		}
-		lacksAClaim = lacksAClaim || len(sequel.Stranded) > 0
-	}
-	if err := r.judgeUnreadable(ctx, found, anchor, lacksAClaim); err != nil {
-		return err
 	}
 	r.log.Info("no running node could vouch for the catalog, so it was checked against the newest segments", "bands_behind", len(lacking))
 	if len(lacking) == 0 {

@@ -31,8 +31,6 @@ type Result struct {
 	// Unreadable has an error for each segment of which no copy has a sound trailer.
 	// While there is any, any band may have got further than Bands says.
 	Unreadable []error
-	// UnreadableSegments has their names, as claims give them.
-	UnreadableSegments map[string]bool
 }
 
 // Follow applies the rule to every band. It finds each claim that was stored before the call.
@@ -45,7 +43,7 @@ func Follow(ctx context.Context, store objstore.Store, from Anchor) (Result, err
 	}
 
 	slices.SortFunc(r.unreadable, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
-	result := Result{Bands: map[lane.Band]*Sequel{}, Unreadable: r.unreadable, UnreadableSegments: r.unreadableNames}
+	result := Result{Bands: map[lane.Band]*Sequel{}, Unreadable: r.unreadable}
 	for band, claims := range r.claims {
 		result.Bands[band] = follow(uint64(from.Era), from.Heads[band], claims, r.usable)
 	}
@@ -124,8 +122,6 @@ type reading struct {
 	claims     map[lane.Band][]*lane.BandEntry // those that are wanted
 	sound      map[string]uint8                // for each segment, a copy that is there
 	unreadable []error
-
-	unreadableNames map[string]bool
 }
 
 // readSegment takes the claims from the first copy that can be read.
@@ -163,10 +159,6 @@ func (r *reading) add(object objstore.Object, claims []*lane.BandEntry, unreadab
 	r.sound[name] = number
 	if unreadable != nil {
 		r.unreadable = append(r.unreadable, unreadable)
-		if r.unreadableNames == nil {
-			r.unreadableNames = map[string]bool{}
-		}
-		r.unreadableNames[name] = true
 	}
 	for _, c := range claims {
 		if r.wanted(c) {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestACatalogThatLacksAnUnreadableSegmentIsSealed(t *testing.T) {
-	for _, later := range []int{0, 7} {
+	for _, later := range []int{1, 7} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newScene(t).newClaimer(0)
 			old := catalogtest.Copy(t, c.catalog)
@@ -40,14 +40,27 @@ func TestACatalogThatLacksAMissingSegmentIsSealedIfALaterClaimSawItCommitted(t *
 	})
 }
 
+// eachLoss plays a scene for each way in which a segment's claims can be lost.
+func eachLoss(t *testing.T, play func(c *claimer, lose func(object string))) {
+	for name, lose := range map[string]func(*claimer, string) error{
+		"missing": func(c *claimer, object string) error { return c.store.Delete(c.ctx, object) },
+		"damaged": func(c *claimer, object string) error { return c.store.Put(c.ctx, object, []byte("damaged")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newScene(t).newClaimer(0)
+				c.commit(c.claim())
+				play(c, func(object string) { must(0, lose(c, object)) })
+			})
+		})
+	}
+}
+
 func TestACrashThatStrandsAClaimLeavesNoHoleAndNeedsNoRestore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newScene(t).newClaimer(0)
-		c.commit(c.claim())
+	eachLoss(t, func(c *claimer, lose func(string)) {
 		committed := c.tip
-		neverStored := c.claim()
+		lose(c.claim().Object())
 		c.claim()
-		must(0, c.store.Delete(c.ctx, neverStored.Object()))
 		must(c.startOn(c.catalog, c.store))
 		c.tip = committed
 		c.wantTip(c.catalog)
@@ -56,18 +69,16 @@ func TestACrashThatStrandsAClaimLeavesNoHoleAndNeedsNoRestore(t *testing.T) {
 
 // Catalog and bucket are the same as after that crash.
 func TestAPutBackIsNoticedThoughTheSegmentOfItsLastCommitsIsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newScene(t).newClaimer(0)
-		c.commit(c.claim())
-		old := catalogtest.Copy(t, c.catalog)
+	eachLoss(t, func(c *claimer, lose func(string)) {
+		old := catalogtest.Copy(c.t, c.catalog)
 		lost, later := c.claim(), c.claim()
 		c.commit(lost)
 		c.commit(later)
-		must(0, c.store.Delete(c.ctx, lost.Object()))
+		lose(lost.Object())
 		var verdict error
 		if _, err := c.startOn(old, c.store); err == nil {
 			verdict = errors.New("a node serves a catalog that lacks two acknowledged segments")
 		}
-		knownbug.Shows(t, verdict)
+		knownbug.Shows(c.t, verdict)
 	})
 }
