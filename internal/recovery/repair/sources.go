@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -59,7 +58,10 @@ func (t *tableLook) rewriteFile(ctx context.Context, band index.Band, n *index.N
 			return nil, err
 		}
 		holes, err := t.restoredHoles(ctx)
-		return append(append(sources, donors...), holes), err
+		if err != nil {
+			return nil, err
+		}
+		return t.withoutOutlivedRows(ctx, n, append(append(sources, donors...), holes))
 	})
 }
 
@@ -70,12 +72,10 @@ func (t *tableLook) donorsFor(ctx context.Context, object string) (donors []*sou
 	if err != nil {
 		return nil, err
 	}
-	forks, err := t.readForks(ctx)
+	forks, err := t.forksBefore(ctx, object)
 	if err != nil {
 		return nil, err
 	}
-	// A restore gave up none of the offsets of a file that it left in the table.
-	forks = slices.DeleteFunc(slices.Clone(forks), func(f backup.Fork) bool { return len(f.Objects) == 0 && f.Follows(object) })
 	for _, s := range all {
 		donors = append(donors, t.beforeForks(forks, s))
 	}
