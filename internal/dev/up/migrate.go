@@ -26,7 +26,9 @@ func (c *Cluster) migrate(ctx context.Context) error {
 		return err
 	}
 	c.cfg.Logger.Info("this folder is an earlier release's; upgrading it, which cannot be undone", "dir", c.cfg.Dir)
-	store, err := objstore.NewS3(ctx, c.info.S3.Config())
+	bucket := c.info.S3.Config()
+	bucket.Aliases = c.storeAliases()
+	store, err := objstore.NewS3(ctx, bucket)
 	if err != nil {
 		return err
 	}
