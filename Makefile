@@ -1,7 +1,7 @@
 # Needs Go, make and a C compiler; test-all also Python, Java, Maven and Node.js. What
 # it installs goes into .tools/. See test/README.md.
 
-.PHONY: build bench bench-analysts demo docs test test-all test-long test-fleet test-kafka lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
+.PHONY: build bench bench-analysts demo docs test test-all test-long test-fleet test-kafka test-open-bugs lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -69,6 +69,10 @@ test-fleet: build
 # Apache Kafka's own tests of clients, requests and tools.
 test-kafka: build .tools/kafka-suite/installed
 	TARN_TEST_KAFKA=1 $(call e2e,./test/kafkasuite)
+
+# The scripts of bugs that are still open. It needs root, nftables and iproute2.
+test-open-bugs: build tools
+	TARN_TEST_OPEN_BUGS=1 $(call e2e,./test/openbugs -parallel 4)
 
 promises:
 	scripts/check-promises $(SEED)

@@ -76,3 +76,13 @@ func KafkaSuite(t testing.TB) {
 		t.Skip("Kafka's own tests: run `make test-kafka`")
 	}
 }
+
+// OpenBug leaves a test to `make test-open-bugs`, because it needs root, and its bug may not show on a busy machine.
+func OpenBug(t testing.TB) {
+	t.Helper()
+	// TARN_TEST_OPEN_BUGS tells which known issues are still there. Off because a bug that failed to show would
+	// fail CI. Turn it on before a release, and for the bug that you are fixing. See journal/tests-of-open-bugs.md.
+	if os.Getenv("TARN_TEST_OPEN_BUGS") != "1" {
+		t.Skip("an open bug's script: run `make test-open-bugs`")
+	}
+}

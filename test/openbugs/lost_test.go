@@ -1,0 +1,23 @@
+package openbugs
+
+import "testing"
+
+func TestARestoreRefusesTheBucketFromBeforeAMove(t *testing.T) {
+	play(t, "operator/restore_from_original.py")
+}
+
+func TestOffsetsOfANewestSegmentThatIsLostWithTheCatalogAreNotGivenOutAgain(t *testing.T) {
+	play(t, "operator/newest_segment.py")
+}
+
+func TestADamagedRecordOfAnUpgradeLosesNoEvent(t *testing.T) {
+	play(t, "damage/damaged_record_of_the_upgrade.py")
+}
+
+func TestADamagedGenerationExpiresNoGroup(t *testing.T) {
+	play(t, "damage/damaged_generation_expires_groups.py")
+}
+
+func TestALateBatchWithoutAcksDropsNoneBehindIt(t *testing.T) {
+	play(t, "core/one-late-batch-drops-all-behind-it")
+}

@@ -1,0 +1,83 @@
+package openbugs
+
+import "testing"
+
+func TestConsumersAndDeletionsGoOnWhenAnOutsideEtcdIsFull(t *testing.T) {
+	play(t, "operator/full_etcd_groups.py")
+}
+
+func TestARunningCompactorRebuildsALostIndexPage(t *testing.T) {
+	play(t, "operator/lost_page_cached.py")
+}
+
+func TestACatalogMemberKeepsItsLastGoodCertificate(t *testing.T) {
+	play(t, "secured/half-replaced-certificate-stops-the-catalog")
+}
+
+func TestKafkaPythonOutlivesACatalogOutageOfASecuredCluster(t *testing.T) {
+	play(t, "secured/kafka-python-dies-at-an-unanswered-login")
+}
+
+func TestKafkaStreamsKeepsToTheZoneInItsClientID(t *testing.T) {
+	play(t, "secured/streams-ignores-its-zone")
+}
+
+func TestAnOldLibrdkafkaLogsInBySCRAM(t *testing.T) {
+	play(t, "secured/old-librdkafka-cannot-log-in-by-scram")
+}
+
+func TestADamagedEntryStopsNoBand(t *testing.T) {
+	play(t, "damage/damaged_entry_fills_the_catalog.py")
+}
+
+func TestANodeThatCannotRollForwardSaysWhy(t *testing.T) {
+	play(t, "damage/no_word_of_why_a_node_waits.py")
+}
+
+func TestADamagedHorizonStopsNoWrite(t *testing.T) {
+	play(t, "damage/damaged_horizon_stops_all_writes.py")
+}
+
+func TestADamagedCounterOfProducersIsReported(t *testing.T) {
+	play(t, "damage/damaged_producer_counter_goes_unnoticed.py")
+}
+
+func TestWithoutCompactorsATopicIsServedForThreeHours(t *testing.T) {
+	play(t, "core/topic-is-refused-long-before-three-hours")
+}
+
+func TestACatalogLeaderThatLosesLargePacketsGivesUpTheLead(t *testing.T) {
+	play(t, "core/catalog-leader-that-loses-large-packets-keeps-the-lead")
+}
+
+func TestADeadCompactorHoldsUpNoWriteAfterACatalogRestart(t *testing.T) {
+	play(t, "core/new-era-waits-for-a-dead-holder")
+}
+
+func TestSparkCanCompareWithInfinityOnLive(t *testing.T) {
+	play(t, "tables/spark_infinity_on_live.py")
+}
+
+func TestALongAdminRequestShutsOutNobody(t *testing.T) {
+	play(t, "guards/admin_shut_out.py")
+}
+
+func TestLargePlanFiltersKeepABrokerWithinItsMemory(t *testing.T) {
+	play(t, "guards/plan_filters.py")
+}
+
+func TestLargeEventsKeepACompactorWithinItsMemory(t *testing.T) {
+	play(t, "guards/large_events.py")
+}
+
+func TestOverloadAndReplayKeepABrokerWithinItsMemory(t *testing.T) {
+	play(t, "guards/overload_replay.py")
+}
+
+func TestACrowdThatAsksForAllTopicsKeepsABrokerWithinItsMemory(t *testing.T) {
+	play(t, "guards/metadata_crowd.py")
+}
+
+func TestACrowdOfSearchesByTimeKeepsABrokerWithinItsMemory(t *testing.T) {
+	play(t, "guards/seek_crowd.py")
+}

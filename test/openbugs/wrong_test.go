@@ -1,0 +1,87 @@
+package openbugs
+
+import "testing"
+
+func TestADenialCoversATopicThatARestoreRecovers(t *testing.T) {
+	play(t, "operator/recovered_bypasses_denial.py")
+}
+
+func TestAValueOfTheAvroSchemaBytesIsReadAsItsSerializerMeant(t *testing.T) {
+	play(t, "secured/avro-bytes-keep-their-length")
+}
+
+func TestARetryIsStoredOnceAfterARestoreThatMadeAHole(t *testing.T) {
+	play(t, "operator/forgotten_producer.py")
+}
+
+func TestARepairBringsNoDeletedKeyBack(t *testing.T) {
+	play(t, "operator/revived_key.py")
+}
+
+func TestAMoveTakesAWholeCopyWithAnotherName(t *testing.T) {
+	play(t, "operator/move_to_new_name.py")
+}
+
+func TestADenialCoversSalvagedEvents(t *testing.T) {
+	play(t, "operator/salvage_bypasses_denial.py")
+}
+
+func TestAStoredBatchIsNotRefusedForADamagedTopic(t *testing.T) {
+	play(t, "damage/stored_batch_is_refused.py")
+}
+
+func TestAMemberCannotCommitForAPartitionThatItHasLost(t *testing.T) {
+	play(t, "clients/member-commits-for-a-lost-partition")
+}
+
+func TestAPauseOfTheCatalogReordersNoProducer(t *testing.T) {
+	play(t, "core/disagreeing-metadata-reorders-a-producer")
+}
+
+func TestDuckDBInATransactionGetsNamesAndFilesOfOneMoment(t *testing.T) {
+	play(t, "tables/duckdb_transaction.py")
+}
+
+func TestAPlannedScanGetsNamesAndFilesOfOneMoment(t *testing.T) {
+	play(t, "tables/planned_scan_old_schema.py")
+}
+
+func TestTimeTravelFindsTheValuesOfANameThatHasMoved(t *testing.T) {
+	play(t, "tables/time_travel.py")
+}
+
+func TestALongTableLagHoldsUpNoDeletion(t *testing.T) {
+	play(t, "tables/long_lag_delays_deletion.py")
+}
+
+func TestPyIcebergReadsTheRightColumnInNestedCollections(t *testing.T) {
+	play(t, "tables/pyiceberg_nested_names.py")
+}
+
+func TestACompactedTopicShrinksWhenMostKeysAreDeleted(t *testing.T) {
+	play(t, "tables/deleted_keys_stay.py")
+}
+
+func TestTheNanosecondsOfAJSONTimeAreInSomeColumn(t *testing.T) {
+	play(t, "tables/nanoseconds_in_json.py")
+}
+
+func TestTimeTravelOnAWideTableGetsItsSnapshotsSchema(t *testing.T) {
+	play(t, "tables/wide_table_time_travel.py")
+}
+
+func TestAValueThatBreaksItsJSONSchemasTypeHasAnError(t *testing.T) {
+	play(t, "values/wrong_type_has_no_error.py", ".")
+}
+
+func TestAReaderStillGetsAPermanentlyDeletedSchemaByItsID(t *testing.T) {
+	play(t, "guards/deleted_schema_id.py")
+}
+
+func TestADenialStopsCreationOnFirstUse(t *testing.T) {
+	play(t, "guards/denied_create.py")
+}
+
+func TestKeywordsBesideARefDoNotCountInDraft7(t *testing.T) {
+	play(t, "guards/ref_siblings.py")
+}
