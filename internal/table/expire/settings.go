@@ -60,7 +60,7 @@ func (q *Queue) GuardRows(ctx context.Context, t *topic.Topic, edit func(topic.C
 	}, nil
 }
 
-// HasRowsBelowStarts reports whether a topic's table has rows that have left the stream.
+// HasRowsBelowStarts reports whether a topic's table has rows that have left the stream, folded or not.
 func (d Deleter) HasRowsBelowStarts(ctx context.Context, id topic.ID) (bool, error) {
 	roots, _, err := index.ReadRoots(ctx, d.Catalog, catalog.Latest, id)
 	if err != nil {
@@ -70,6 +70,15 @@ func (d Deleter) HasRowsBelowStarts(ctx context.Context, id topic.ID) (bool, err
 	starts, err := d.Index.Starts(ctx, root)
 	if err != nil || len(starts) == 0 {
 		return false, err
+	}
+	for partition, start := range starts {
+		folded, err := d.Index.End(ctx, root, int32(partition))
+		if err != nil {
+			return false, err
+		}
+		if start > folded {
+			return true, nil
+		}
 	}
 	for _, band := range root.Bands() {
 		// A page has the runs of all that is under it.
