@@ -12,12 +12,18 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 const (
 	maxLineBytes     = 16 << 20
 	maxBufferedBytes = 64 << 20
 	deliveryTimeout  = 2 * time.Minute
+
+	// framingBytes is the most that a batch adds to its one event, and headerFramingBytes to each header.
+	framingBytes       = 128
+	headerFramingBytes = 10
 )
 
 // Production says how lines become events.
@@ -35,7 +41,12 @@ type Production struct {
 // no error only if all of in is saved.
 func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produced, error) {
 	var tally Produced
+	maxBatchBytes, err := b.maxBatchBytes(ctx, p.Topic)
+	if err != nil {
+		return tally, err
+	}
 	options := []kgo.Opt{
+		kgo.ProducerBatchMaxBytes(int32(maxBatchBytes)),
 		kgo.DefaultProduceTopic(p.Topic),
 		kgo.MaxBufferedBytes(maxBufferedBytes),
 		kgo.MaxBufferedRecords(1 << 18),
@@ -49,9 +60,6 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produ
 		return tally, err
 	}
 	defer client.Close()
-	if _, err := lookUp(ctx, kadm.NewClient(client), p.Topic); err != nil {
-		return tally, err
-	}
 
 	// An interrupt stops the reading, but what was read is still delivered.
 	delivery, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -67,6 +75,7 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produ
 	}
 
 	var acked atomic.Int64
+	tooLong := false
 	scanner := bufio.NewScanner(lines)
 	scanner.Buffer(nil, maxLineBytes)
 	for scanner.Scan() && scanner.Err() == nil { // after an error comes half a line
@@ -78,6 +87,10 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produ
 			continue
 		}
 		record := p.record(line)
+		tooLong = batchBytes(record) > maxBatchBytes
+		if tooLong {
+			break
+		}
 		tally.inspect(record.Value)
 		client.Produce(delivery, record, func(_ *kgo.Record, err error) {
 			if err != nil {
@@ -95,6 +108,8 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produ
 		return tally, fmt.Errorf("only %d events are known to be saved: %w", tally.Saved, err)
 	}
 	switch err := scanner.Err(); {
+	case tooLong:
+		return tally, fmt.Errorf("line %d is too long for the topic's max.message.bytes, %d; only the lines before it are saved", tally.lines, maxBatchBytes)
 	case err == nil, err == context.Canceled && p.Typed:
 		return tally, nil
 	case err == context.Canceled:
@@ -102,6 +117,34 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produ
 	default:
 		return tally, fmt.Errorf("reading line %d: %w", tally.lines+1, err)
 	}
+}
+
+// maxBatchBytes returns the most that a topic takes in one batch. It fails if there is no such topic.
+func (b Brokers) maxBatchBytes(ctx context.Context, name string) (int, error) {
+	settings := topic.Config{}
+	err := b.administer(ctx, func(ctx context.Context, admin *kadm.Client) error {
+		if _, err := lookUp(ctx, admin, name); err != nil {
+			return err
+		}
+		// A user who may only write is shown no settings, and gets the default.
+		described, err := admin.DescribeTopicConfigs(ctx, name)
+		for _, resource := range described {
+			for _, setting := range resource.Configs {
+				settings[setting.Key] = setting.MaybeValue()
+			}
+		}
+		return err
+	})
+	const leastBatchBytes = 512 // that the Kafka client can be given
+	return max(settings.MaxBatchBytes(), leastBatchBytes), err
+}
+
+func batchBytes(r *kgo.Record) int {
+	size := framingBytes + len(r.Key) + len(r.Value)
+	for _, header := range r.Headers {
+		size += headerFramingBytes + len(header.Key) + len(header.Value)
+	}
+	return size
 }
 
 func (p Production) record(line []byte) *kgo.Record {
