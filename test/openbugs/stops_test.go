@@ -50,10 +50,6 @@ func TestACatalogLeaderThatLosesLargePacketsGivesUpTheLead(t *testing.T) {
 	play(t, "core/catalog-leader-that-loses-large-packets-keeps-the-lead")
 }
 
-func TestADeadCompactorHoldsUpNoWriteAfterACatalogRestart(t *testing.T) {
-	play(t, "core/new-era-waits-for-a-dead-holder")
-}
-
 func TestSparkCanCompareWithInfinityOnLive(t *testing.T) {
 	play(t, "tables/spark_infinity_on_live.py")
 }

@@ -14,10 +14,6 @@ func TestARetryIsStoredOnceAfterARestoreThatMadeAHole(t *testing.T) {
 	play(t, "operator/forgotten_producer.py")
 }
 
-func TestARepairBringsNoDeletedKeyBack(t *testing.T) {
-	play(t, "operator/revived_key.py")
-}
-
 func TestAMoveTakesAWholeCopyWithAnotherName(t *testing.T) {
 	play(t, "operator/move_to_new_name.py")
 }
