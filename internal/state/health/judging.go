@@ -83,7 +83,7 @@ func (j *judge) sit(ctx context.Context, latest *news) (inRound bool) {
 	var samples []Sample
 	if inRound {
 		var ok bool
-		if samples, ok = j.readReports(ctx); !ok {
+		if samples, ok = j.readReports(ctx, r); !ok {
 			return true
 		}
 		samples = append(samples, j.silences(suspects)...)
@@ -185,8 +185,8 @@ func (j *judge) deleteOldSuspicions(ctx context.Context, latest *news) {
 	}
 }
 
-// readReports returns the samples of the reports that have lately been written.
-func (j *judge) readReports(ctx context.Context) (samples []Sample, ok bool) {
+// readReports returns the samples of the reports that a round's nodes have lately written.
+func (j *judge) readReports(ctx context.Context, r round) (samples []Sample, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	// A report is dated by the asking, so that a judge that was paused finds it old.
@@ -196,6 +196,7 @@ func (j *judge) readReports(ctx context.Context) (samples []Sample, ok bool) {
 	if err != nil {
 		return nil, false
 	}
+	members := r.members()
 	reports := make(map[string]received, len(view.Ranges[0]))
 	for _, item := range view.Ranges[0] {
 		reporter := strings.TrimPrefix(item.Key, j.keys.reports())
@@ -207,7 +208,9 @@ func (j *judge) readReports(ctx context.Context) (samples []Sample, ok bool) {
 			report = received{revision: item.Revision, at: asked, samples: decodeReport(reporter, item.Value)}
 		}
 		reports[reporter] = report
-		if time.Since(report.at) < reportLife {
+		// A node that has left the round cannot take back its last report, if all have got quicker since.
+		inRound := slices.ContainsFunc(members, func(node Node) bool { return node.Name == reporter })
+		if inRound && time.Since(report.at) < reportLife {
 			samples = append(samples, report.samples...)
 		}
 	}
