@@ -17,7 +17,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -188,19 +188,17 @@ type staleVeto struct {
 	router Router
 	opened time.Time // the request's connection
 
-	mu     sync.Mutex
-	synced time.Time // when the last reading of the routing began
+	synced atomic.Pointer[time.Time] // when the last reading of the routing began
 }
 
 func (v *staleVeto) check(ctx context.Context) error {
-	v.mu.Lock()
-	defer v.mu.Unlock()
 	// An absence does not fit into a shorter time.
-	if now := time.Now(); now.Sub(v.synced) >= shortestAbsence {
+	if last := v.synced.Load(); last == nil || time.Since(*last) >= shortestAbsence {
+		began := time.Now()
 		if err := v.router.Sync(ctx); err != nil {
 			return err
 		}
-		v.synced = now
+		v.synced.Store(&began)
 	}
 	if v.router.AwaySince(v.opened) {
 		return errStale
