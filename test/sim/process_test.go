@@ -166,6 +166,11 @@ func (p *process) dialPeer(ctx context.Context, address string) (net.Conn, error
 			n.process().addPeer(c.peer)
 		}
 	}
+	if p.world.isOdd(host) != p.world.isOdd(p.name) {
+		for _, end := range []*conn{c, c.peer} {
+			end.change(func() { end.gates = append(end.gates, &p.world.rift) })
+		}
+	}
 	return c, nil
 }
 

@@ -52,6 +52,8 @@ type world struct {
 	abort   context.CancelFunc // ends the run
 	calls   atomic.Int64       // commits, and requests to the store, of all nodes
 
+	rift gate // between the brokers with even ids and the others
+
 	catalogLost atomic.Bool
 	restoring   atomic.Bool // no node may start
 

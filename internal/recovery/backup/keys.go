@@ -52,6 +52,7 @@ var (
 		catalog.Prefix("compactors/"),
 		catalog.Prefix("fanout/"),
 		catalog.Prefix("health/"), // but see isDrain
+		catalog.Prefix("knock/"),
 		catalog.Prefix("pause/"),
 		catalog.Prefix("pulse/"),
 		catalog.Prefix("remake/"),

@@ -193,6 +193,7 @@ func (s *sequencers) stored(u *upload, which uint8) {
 		if !o.settled() {
 			o.report.Stored = true
 			o.report.Copy = which
+			s.bands[o.band].wait.upload = time.Since(u.flushed)
 			s.sendReport(o)
 		}
 	}
@@ -291,6 +292,7 @@ func (s *sequencers) takeResult(r *sequence.Result) {
 	}
 	if r.Err == nil {
 		s.bands[r.Band].noteHead(r.Position)
+		s.bands[r.Band].wait.end()
 	}
 	switch claim := o.claimOf(r.Term); {
 	case errors.Is(r.Err, topic.ErrNotFound):

@@ -54,6 +54,8 @@ type band struct {
 	next, replace int32
 	joined        time.Time
 	hops          int // since joined
+
+	wait wait
 }
 
 func (b *band) noteHead(head lane.Position) {
@@ -143,11 +145,12 @@ func (s *sequencers) close() {
 func (s *sequencers) seekAll() (unsettled bool) {
 	s.mu.Lock()
 	defer s.unlock()
+	s.countWaits()
 	for id, b := range s.bands {
 		if len(b.offers) > 0 {
 			unsettled = true
 			s.seek(b)
-		} else if time.Since(b.heard) > idleLife {
+		} else if min(time.Since(b.heard), time.Since(b.joined)) > idleLife {
 			delete(s.bands, id)
 		}
 	}
@@ -161,7 +164,7 @@ func (s *sequencers) seekAll() (unsettled bool) {
 
 // seek asks for a sequencer, if b has none that answers. b has unsettled offers.
 func (s *sequencers) seek(b *band) {
-	if b.link != nil && !b.link.Silent() || time.Since(b.joined) < joinEvery {
+	if s.isServed(b) || time.Since(b.joined) < joinEvery {
 		return
 	}
 	b.joined = time.Now()
@@ -171,13 +174,26 @@ func (s *sequencers) seek(b *band) {
 	}
 	if asked := s.linkTo(b.next); asked.Silent() {
 		s.join(b, s.cfg.Broker, asked.broker)
-	} else {
-		s.join(b, b.next, b.replace)
+		return
+	}
+	s.join(b, b.next, b.replace)
+	if b.next != s.cfg.Broker && s.isOverdue(b) {
+		s.join(b, s.cfg.Broker, sequence.Nobody)
 	}
 }
 
+// isServed reports whether b has a sequencer, and no reason to look for another.
+func (s *sequencers) isServed(b *band) bool {
+	return b.link != nil && !b.link.Silent() && !s.isOverdue(b)
+}
+
 func (s *sequencers) join(b *band, broker, replace int32) {
-	s.post(s.linkTo(broker), &sequence.Join{Band: b.id, Writer: s.name, Replace: replace})
+	join := sequence.Join{Band: b.id, Writer: s.name, Replace: replace}
+	if broker == s.cfg.Broker && s.isOverdue(b) {
+		s.post(s.linkTo(broker), &sequence.Insist{Join: join})
+	} else {
+		s.post(s.linkTo(broker), &join)
+	}
 }
 
 // turnTo makes a broker the next to be asked, and asks it now if offers wait.
@@ -205,8 +221,10 @@ func (l *link) Receive(reply sequence.Reply) {
 	case *sequence.Redirect:
 		s.takeRedirect(l, m)
 	case *sequence.Stalled:
-		if b := s.band(m.Band); len(b.offers) > 0 && l.broker != s.cfg.Broker {
-			s.join(b, s.cfg.Broker, l.broker)
+		// A sequencer without the catalog does not learn that it has been replaced.
+		if b := s.band(m.Band); len(b.offers) > 0 && l == b.link {
+			b.wait.stalled = true
+			s.seek(b)
 		}
 	case *sequence.Claim:
 		s.takeClaim(m)
@@ -221,8 +239,14 @@ func (s *sequencers) takeWelcome(from *link, w *sequence.Welcome) {
 	b := s.band(w.Band)
 	// Without a link even an old term will do. Its sequencer learns better at its first commit, and says so.
 	if b.link != nil && w.Term <= b.term {
-		return
+		if from == b.link || from.broker != s.cfg.Broker || s.isServed(b) {
+			return
+		}
+		// This broker was asked to take over, and believes that it has the band still. Only an offer will teach it.
+		// The other may keep the band, and must not wait for the Reports that it will miss.
+		s.drop(b.link)
 	}
+	b.wait.noteWelcome(from.broker)
 	b.link = from
 	b.term = w.Term
 	b.noteHead(w.Head)
@@ -240,7 +264,10 @@ func (s *sequencers) takeRedirect(from *link, r *sequence.Redirect) {
 	// With a link, this answers a request to replace that one. It is news if a third broker has done so.
 	if b.link == nil || r.To != b.link.broker {
 		s.turnTo(b, r.To, r.Replace)
+		return
 	}
+	b.next = r.To
+	b.replace = sequence.Nobody
 }
 
 // Closed implements sequence.Receiver.

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -33,6 +34,8 @@ type Config struct {
 	// Cluster and Self say who this broker is. An address may have passed to another, which must not answer.
 	Cluster string
 	Self    int32
+	// Aliases are what other brokers of the cluster may have as their Cluster.
+	Aliases []string
 	// Local connects to this broker's own sequencer.
 	Local func(sequence.Receiver) sequence.Link
 	// Dial connects to another broker's Kafka port, as a node.
@@ -106,6 +109,9 @@ func (n *Network) Dial(broker int32, to sequence.Receiver) sequence.Link {
 	}
 	return l
 }
+
+// Patience returns how long a ping may go unanswered.
+func (n *Network) Patience() time.Duration { return n.patience.current() }
 
 // Serve takes over a connection from another broker, whose Preamble has been read. It does not block.
 func (n *Network) Serve(socket io.ReadWriteCloser) {

@@ -2,7 +2,6 @@ package sequence
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,12 +25,13 @@ type band struct {
 	mailbox []func() // emptied as fast as it fills, since nothing in it waits
 	posted  chan struct{}
 
-	tenure *tenure // nil unless this broker is the sequencer
-	takeover
+	tenure       *tenure // nil unless this broker is the sequencer
+	takeover     takeover
+	stopKnocking context.CancelFunc
 }
 
 func newBand(s *Sequencer, id lane.Band) *band {
-	return &band{s: s, id: id, posted: make(chan struct{}, 1)}
+	return &band{s: s, id: id, posted: make(chan struct{}, 1), takeover: takeover{self: s.cfg.Broker}, stopKnocking: func() {}}
 }
 
 // post has the band's goroutine call do.
@@ -84,7 +84,7 @@ func (b *band) readMail() {
 
 // retire reports whether the goroutine may end. The next message starts another.
 func (b *band) retire() bool {
-	if b.seeking || time.Since(b.lastContested) < contestMemory {
+	if !b.takeover.isForgettable() {
 		return false
 	}
 	b.s.mu.Lock()
@@ -102,8 +102,12 @@ func (b *band) receive(from *session, request Request) {
 	if from.closed.Load() {
 		return
 	}
-	if join, ok := request.(*Join); ok {
-		b.join(from, join)
+	switch request := request.(type) {
+	case *Join:
+		b.join(from, request, false)
+		return
+	case *Insist:
+		b.join(from, &request.Join, true)
 		return
 	}
 	if b.tenure == nil {
@@ -121,8 +125,16 @@ func (b *band) receive(from *session, request Request) {
 	}
 }
 
+func (b *band) join(from *session, join *Join, insists bool) {
+	if b.tenure != nil {
+		b.tenure.welcome(from, join.Writer)
+	} else {
+		b.takeover.join(from, join, insists)
+	}
+}
+
 func (b *band) disconnect(c *session) {
-	b.joins = slices.DeleteFunc(b.joins, func(j waitingJoin) bool { return j.from == c })
+	b.takeover.leave(c)
 	if b.tenure == nil {
 		return
 	}

@@ -156,7 +156,9 @@ func (t *tenure) doubtEra(other cluster.Era) {
 	t.spawn(func(ctx context.Context) func() {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		_ = t.s.cfg.Cluster.Sync(ctx) // the next such offer tries again
+		if t.s.cfg.Cluster.Sync(ctx) != nil {
+			return t.startOver // or it would refuse that writer for as long as it lacks the catalog
+		}
 		return func() {}
 	})
 }

@@ -31,11 +31,10 @@ package sequence
 //   - With no sequencer known, it sends Join to the one that routing hints at.
 //   - At a Redirect, it sends Join to the broker named, and passes Replace on.
 //   - If the Link of its sequencer closes, it dials that broker again, and sends Join.
-//   - If the Link of its last Join closes, or either is Silent or brings Stalled, it
+//   - If the Link of its last Join closes, or either is Silent, it
 //     sends Join to its OWN sequencer, with that broker in Replace. That is only a request: a Link
 //     that is still open stays in use until a Welcome with a higher Term comes.
-//   - A Join may get no answer. It is sent again, about every 100 ms, while its reason holds.
-//     The sequencer does the backing off.
+//   - A Join is sent again, about every 100 ms, while its reason holds. The sequencer does the backing off.
 //   - At every Welcome that it takes, it sends all unsettled offers again, in order, each followed by its Report.
 //
 // Sending again is safe anywhere and at any time, since the sequencer first looks for the segment
@@ -43,6 +42,12 @@ package sequence
 // commit whose outcome was unknown, so a writer never reads the catalog. To keep After recent,
 // a writer that has had no Welcome or Result for a band in a second, and has nothing unsettled
 // there, sends Join and waits for the Welcome before it offers.
+//
+// # Progress
+//
+// Those steps are quick, but each trusts some other broker. One rule does not: a writer whose stored offers
+// have had no commit for longer than the load explains, for whatever reason, sends Insist to its own sequencer.
+// That needs only the catalog to take the band. So a writer that reaches the catalog and the store gets on.
 //
 // # What a producer is told
 //
@@ -80,6 +85,8 @@ const Nobody = lane.Nobody
 type Dialer interface {
 	// Dial never blocks. A broker that cannot be reached gives a Link that closes.
 	Dial(broker int32, to Receiver) Link
+	// Patience is how long a round trip to another broker may take, at the present load. It never blocks.
+	Patience() time.Duration
 }
 
 // A Link carries a writer's messages to one sequencer. They arrive in order and at most once, and
@@ -102,14 +109,15 @@ type Receiver interface {
 	Closed()
 }
 
-// A Request is a *Join, an *Offer or a *Report.
+// A Request is a *Join, an *Insist, an *Offer or a *Report.
 type Request interface{ band() lane.Band }
 
 // A Reply is a *Welcome, a *Redirect, a *Stalled, a *Claim, a *Deferred or a *Result.
 type Reply interface{ reply() }
 
 // Join asks for a Welcome. A broker that is not the band's sequencer becomes it if the band has
-// none, or if that is the one to Replace. Otherwise it answers with a Redirect.
+// none, or if that is the one to Replace. Otherwise it answers with a Redirect. If it can do neither yet,
+// it answers with Deferred. Joins of one Link that wait together get one answer, which is to the last.
 type Join struct {
 	Band lane.Band
 	// Writer is the same in all Joins of one process, and in no other's.
@@ -117,6 +125,9 @@ type Join struct {
 	// Replace is a broker that has failed this writer or has resigned, or Nobody.
 	Replace int32
 }
+
+// Insist is a Join that asks to replace whichever broker has the band. Only the writer's own sequencer takes one.
+type Insist struct{ Join }
 
 // Welcome says that the broker sequences the band, in a term whose opener is committed.
 type Welcome struct {
@@ -134,7 +145,7 @@ type Redirect struct {
 }
 
 // Stalled says that the sequencer gets nothing through to the catalog or the store. It goes on trying,
-// and says so again every so often. Another broker may fare better: each Stalled is the reason for one Join.
+// and says so again every so often. Another broker may fare better, so the writer insists until it has a commit.
 type Stalled struct{ Band lane.Band }
 
 // MaxOfferBatches bounds the batches of all of an Offer's blocks together, so that its entry fits a transaction.
@@ -190,6 +201,7 @@ type Claim struct {
 
 // Deferred says that no Claim will come soon, so the PUT should not wait: the band is loading, a
 // producer is being recalled, a topic is new, or this writer has been slow.
+// Without a Segment it answers a Join: the holder has yet to have its turn, or a call to the catalog has failed.
 type Deferred struct {
 	Band    lane.Band
 	Segment string

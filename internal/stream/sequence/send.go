@@ -54,6 +54,10 @@ func (e *openEntry) seal() bool {
 }
 
 func (t *tenure) sendReady() {
+	if t.leavesGap() {
+		t.lastProgress = time.Now() // a gap is no stall
+		return
+	}
 	if t.sending || len(t.open) == 0 || time.Now().Before(t.retryAt) {
 		return
 	}

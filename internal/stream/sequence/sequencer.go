@@ -135,6 +135,7 @@ func (s *Sequencer) Run(ctx context.Context) {
 	s.tasks.Go(func() { s.committer.queue.run(ctx) })
 	s.tasks.Go(func() { s.lateClaims.queue.run(ctx) })
 	s.tasks.Go(func() { s.followRemakes(ctx) })
+	s.tasks.Go(func() { s.followKnocks(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -1,19 +1,14 @@
 package sequence
 
-// How a broker becomes a band's sequencer, and stops being it.
+// When a broker becomes a band's sequencer. These are only the decisions: opener.go makes the calls.
 
 import (
-	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
@@ -22,55 +17,102 @@ const (
 	minTruce    = 600 * time.Millisecond
 	maxTruce    = 2 * time.Second
 	truceMemory = 10 * time.Second
+	// turnLooks is a turn's length in looks at the catalog, once those are slow. It has to last for several calls in a row.
+	turnLooks = 8
+	// minNotice is enough for a writer to reach a holder that is well.
+	minNotice = 200 * time.Millisecond
+	// maxNotice is for a catalog that stays slow, as under overload. Clients wait for longer.
+	maxNotice = 20 * time.Second
 
 	// slowLook is how long a look at the catalog may take before the catalog is suspected, and not the sequencer.
 	slowLook = 250 * time.Millisecond
 	// joinLife is how long a Join is acted on. Its writer repeats it sooner, if it still has a reason.
 	joinLife = time.Second
+	// inspectEvery is how often a band with a damaged entry is read again.
+	inspectEvery = time.Second
 
-	// handoverAfter is how long routing must have hinted at another broker, since brokers learn of it at different times.
-	handoverAfter = time.Second
-	// minTenure keeps a band from being handed on while routing flaps, or brokers take it in turns.
-	minTenure = 2 * maxTruce
-	// maxHandoverWait bounds the wait for open claims. Their writers offer them again.
-	maxHandoverWait = 400 * time.Millisecond
 	// A band goes back to a broker that has failed it only after a wait, which doubles each time.
 	minReturnWait = 10 * time.Second
 	maxReturnWait = 2 * time.Minute
 	contestMemory = 2 * maxReturnWait
-
-	// lastTerm is that of a band whose topics are all deleted. It has no entries, and nobody can end it.
-	lastTerm = lane.Position(math.MaxInt64)
 )
 
-var errLostRace = errors.New("another entry took the position")
-
-// A takeover is the part of a band that outlasts a tenure.
+// A takeover answers the Joins that find no tenure, and remembers what outlasts one.
+// It takes messages and ticks, and returns what its band is to do. It never waits, and calls nothing.
+//
+//	idle ── tick ──► looking ── sighted ──► opening ── opened ──► idle, beside a tenure
+//	  ▲                 │ sighted, failed      │ failed
+//	  └─────────────────┴──────────────────────┘
+//
+// Invariant: a Join leaves joins only with a reply, unless its Link has closed or has brought another.
 type takeover struct {
-	joins   []waitingJoin // one for each session at most
-	seeking bool          // a look at the catalog, or an opener, is under way
+	self  int32
+	phase phase
+	joins []waitingJoin // one for each session at most
 
-	youngTerm     lane.Position // the last whose age was looked at
-	youngUntil    time.Time
+	datedTerm     lane.Position // the last whose age was looked at
+	termBegan     time.Time
+	notice        notice
+	lastInsisted  time.Time
 	truce         penalty
 	lastSlowLook  time.Time
-	replaced      int32 // the broker that the band was last taken from, while returnWait lasts
+	lastKnock     time.Time
+	damaged       time.Time // when the band was last read, if that found damage
+	replaced      int32     // the broker that the band was last taken from, while returnWait lasts
 	returnWait    penalty
 	lastContested time.Time
 }
 
+// A phase says which call is under way.
+type phase int
+
+const (
+	idle phase = iota
+	looking
+	opening
+)
+
+// An action is a call that a takeover asks for. Its outcome must be given to sighted, opened or failed.
+type action int
+
+const (
+	doNothing action = iota
+	doLook
+	doInspect // look, but first see that all of the band can be read
+	doOpen
+	doKnockAndOpen
+)
+
+// A notice is a holder's last chance to serve a writer that insists. That writer may never have been sent to it.
+type notice struct {
+	holder int32
+	given  time.Time // zero if there is none
+	length time.Duration
+	races  int // how many openers have been tried against it since
+}
+
+// allowFor takes the time of a look. One that has waited out an outage adds little, but each slow one adds as much again.
+func (n *notice) allowFor(look time.Duration) {
+	if look < slowLook {
+		n.length = max(n.length, turnLooks*look)
+	} else {
+		n.length = min(n.length+turnLooks*slowLook, maxNotice)
+	}
+}
+
 type waitingJoin struct {
 	*Join
-	from *session
-	at   time.Time
+	from    *session
+	at      time.Time
+	insists bool
 }
 
 // A sighting is what a look at the catalog has found.
 type sighting struct {
-	era      cluster.Era
-	newest   *lane.BandEntry // nil if the band has no entry
-	openedMs int64           // when its term began; zero if that is long ago
-	took     time.Duration
+	era    cluster.Era
+	newest *lane.BandEntry // nil if the band has no entry
+	age    time.Duration   // of its term, by the time of day, unless that is the datedTerm
+	took   time.Duration
 }
 
 // holderAfter returns the broker whose term is open after an entry, which may be nil.
@@ -81,272 +123,178 @@ func holderAfter(e *lane.BandEntry) int32 {
 	return e.Broker
 }
 
-func (b *band) join(from *session, join *Join) {
-	if b.tenure != nil {
-		b.tenure.welcome(from, join.Writer)
-		return
-	}
-	b.joins = slices.DeleteFunc(b.joins, func(j waitingJoin) bool { return j.from == from })
-	b.joins = append(b.joins, waitingJoin{join, from, time.Now()})
-}
-
-// seekTenure finds out who the sequencer is, if any writer wants to know.
-func (b *band) seekTenure(ctx context.Context) {
-	if b.seeking {
-		return
-	}
-	b.joins = slices.DeleteFunc(b.joins, func(j waitingJoin) bool { return time.Since(j.at) > joinLife })
-	if len(b.joins) == 0 {
-		return
-	}
-	b.seeking = true
-	b.s.tasks.Go(func() {
-		seen, err := b.look(ctx)
-		b.post(func() {
-			b.seeking = false
-			if err != nil {
-				b.failJoins(err)
-				return
-			}
-			b.decide(ctx, seen)
-		})
-	})
-}
-
-func (b *band) look(ctx context.Context) (seen sighting, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	began := time.Now()
-	seen.era, err = b.s.cfg.Cluster.Era(ctx)
-	if err != nil {
-		return sighting{}, err
-	}
-	view, err := b.s.cfg.Catalog.Read(ctx, catalog.Latest, b.id.NewestEntry())
-	if err != nil {
-		return sighting{}, err
-	}
-	seen.took = time.Since(began)
-	if view.First(0).Revision == 0 {
-		return seen, nil
-	}
-	seen.newest, err = lane.DecodeBandItem(view.First(0))
-	if err != nil {
-		return sighting{}, err
-	}
-	item, err := catalog.Get(ctx, b.s.cfg.Catalog, b.id.Key(seen.newest.Term))
-	if opener, absent := lane.DecodeBandItem(item); absent == nil {
-		seen.openedMs = opener.TimeMs
-	}
-	return seen, err
-}
-
-// decide answers the waiting Joins, or begins to open a term for them.
-func (b *band) decide(ctx context.Context, seen sighting) {
-	self, holder := b.s.cfg.Broker, holderAfter(seen.newest)
-	replaces := func(broker int32) bool {
-		return slices.ContainsFunc(b.joins, func(j waitingJoin) bool { return j.Replace == broker })
-	}
-	complains := slices.ContainsFunc(b.joins, func(j waitingJoin) bool { return j.Replace != Nobody })
-	switch {
-	case len(b.joins) == 0:
-	case holder == self && !complains && b.hinted() != self:
-		// This broker has restarted or resigned, and would only have to hand the band over.
-		b.redirectJoins(b.hinted(), self)
-	case holder == self || holder == Nobody:
-		b.open(ctx, seen)
-	case !replaces(holder):
-		b.redirectJoins(holder, Nobody)
-	case b.isYoung(seen) || b.truce.lasts() || b.blamesCatalog(seen):
-		b.joins = nil
-	default:
-		b.open(ctx, seen)
-	}
-}
-
-func (b *band) callTruce() {
-	b.lastContested = time.Now()
-	b.truce.impose(minTruce, maxTruce, truceMemory)
-}
-
-// isYoung reports whether the newest term has yet to have its turn. A wrong clock cannot prolong that.
-func (b *band) isYoung(seen sighting) bool {
-	if seen.newest.Term != b.youngTerm {
-		age := max(b.s.cfg.Now().Sub(time.UnixMilli(seen.openedMs)), 0)
-		turn := minTruce
-		if time.Since(b.truce.until) < truceMemory {
-			turn = b.truce.length
+// join takes a Join or an Insist. The next tick acts on it.
+func (k *takeover) join(from *session, join *Join, insists bool) {
+	if insists {
+		if time.Since(k.lastInsisted) > joinLife {
+			k.notice = notice{} // it was for a wait that has ended
 		}
-		b.youngTerm = seen.newest.Term
-		b.youngUntil = time.Now().Add(turn - age)
-		b.lastContested = time.Now()
+		k.lastInsisted = time.Now()
 	}
-	return time.Now().Before(b.youngUntil)
+	k.leave(from)
+	k.joins = append(k.joins, waitingJoin{join, from, time.Now(), insists})
+}
+
+// leave forgets a session's Join.
+func (k *takeover) leave(from *session) {
+	k.joins = slices.DeleteFunc(k.joins, func(j waitingJoin) bool { return j.from == from })
+}
+
+// tick begins to find out who the sequencer is, if any writer wants to know.
+func (k *takeover) tick() action {
+	if k.phase != idle {
+		return doNothing
+	}
+	resting := time.Since(k.damaged) < inspectEvery
+	k.putOff(func(j waitingJoin) bool { return resting || time.Since(j.at) > joinLife })
+	if len(k.joins) == 0 {
+		return doNothing
+	}
+	k.phase = looking
+	if !k.damaged.IsZero() {
+		return doInspect // or each try would add an opener, and nobody would trim them
+	}
+	return doLook
+}
+
+// sighted answers the waiting Joins, or has a term opened for them.
+func (k *takeover) sighted(seen sighting, hinted int32) action {
+	k.phase = idle
+	holder := holderAfter(seen.newest)
+	complains := func(j waitingJoin) bool { return j.Replace != Nobody || j.insists }
+	switch {
+	case len(k.joins) == 0:
+	case holder == k.self && hinted != k.self && !slices.ContainsFunc(k.joins, complains):
+		// This broker has restarted or resigned, and would only have to hand the band over.
+		k.redirect(hinted, func(*Join) int32 { return k.self })
+	case holder == k.self || holder == Nobody:
+		k.phase = opening
+		return doOpen
+	case k.accuses(holder) && k.hasHadItsTurn(seen) && !k.truce.lasts() && !k.blamesCatalog(seen):
+		k.phase = opening
+		return k.race()
+	default:
+		k.putOff(naming(holder))
+		// A complaint goes along, or a holder that has resigned would send the writer back to whoever failed it.
+		k.redirect(holder, func(j *Join) int32 { return j.Replace })
+	}
+	return doNothing
+}
+
+// failed takes the error of a look or an opener. After a lost race the Joins stay, so the next tick looks again.
+func (k *takeover) failed(err error) {
+	k.phase = idle
+	if errors.Is(err, errLostRace) {
+		return
+	}
+	if errors.Is(err, errDamagedBand) {
+		k.damaged = time.Now()
+	}
+	k.putOff(func(waitingJoin) bool { return true })
+}
+
+// opened is for a tenure that begins. It returns the Joins to welcome.
+func (k *takeover) opened(hinted int32) []waitingJoin {
+	if hinted != k.self && k.accuses(hinted) {
+		k.replaced = hinted
+		k.returnWait.impose(minReturnWait, maxReturnWait, contestMemory)
+		k.lastContested = time.Now()
+	}
+	welcome := k.joins
+	k.joins = nil
+	k.phase = idle
+	k.notice = notice{}
+	k.damaged = time.Time{}
+	return welcome
+}
+
+// keepsFrom reports whether it is too soon to hand the band to a broker.
+func (k *takeover) keepsFrom(broker int32) bool { return broker == k.replaced && k.returnWait.lasts() }
+
+// isForgettable reports whether a new takeover would do as well.
+func (k *takeover) isForgettable() bool {
+	return k.phase == idle && min(time.Since(k.lastContested), time.Since(k.damaged)) >= contestMemory
+}
+
+func naming(broker int32) func(waitingJoin) bool {
+	return func(j waitingJoin) bool { return j.Replace == broker }
+}
+
+func (k *takeover) insists() bool {
+	return slices.ContainsFunc(k.joins, func(j waitingJoin) bool { return j.insists })
+}
+
+// accuses reports whether a waiting Join would have a broker replaced.
+func (k *takeover) accuses(broker int32) bool {
+	return k.insists() || slices.ContainsFunc(k.joins, naming(broker))
+}
+
+// callTruce is for a broker that has lost the band, or has a reason to leave it alone.
+func (k *takeover) callTruce() {
+	k.lastContested = time.Now()
+	k.truce.impose(minTruce, maxTruce, truceMemory)
+}
+
+// hasHadItsTurn reports whether the holder has had the time to serve its writers.
+// Unless a writer names it, it also gets a notice.
+func (k *takeover) hasHadItsTurn(seen sighting) bool {
+	holder := seen.newest.Broker
+	k.lastContested = time.Now()
+	if seen.newest.Term != k.datedTerm {
+		k.datedTerm = seen.newest.Term
+		k.termBegan = time.Now().Add(-max(seen.age, 0)) // so a wrong clock cannot prolong a turn
+	}
+	turn := max(minTruce, turnLooks*seen.took)
+	if time.Since(k.truce.until) < truceMemory {
+		turn = max(turn, k.truce.length)
+	}
+
+	if k.notice.given.IsZero() || k.notice.holder != holder {
+		k.notice = notice{holder: holder, given: time.Now(), length: minNotice}
+	}
+	k.notice.allowFor(seen.took)
+	warned := slices.ContainsFunc(k.joins, naming(holder)) || time.Since(k.notice.given) >= k.notice.length
+	return warned && time.Since(k.termBegan) >= turn
+}
+
+// race says how to go for the holder's next position.
+func (k *takeover) race() action {
+	if !k.insists() {
+		return doOpen
+	}
+	k.notice.races++
+	if k.notice.races <= knockAfterRaces || time.Since(k.lastKnock) < knockEvery {
+		return doOpen
+	}
+	k.lastKnock = time.Now()
+	return doKnockAndOpen
 }
 
 // blamesCatalog gives the sequencer time to get going again, if the catalog has just been away.
 // It does so only once in a while, since a catalog may be slow for good.
-func (b *band) blamesCatalog(seen sighting) bool {
-	if seen.took < slowLook || time.Since(b.lastSlowLook) < truceMemory+seen.took {
+func (k *takeover) blamesCatalog(seen sighting) bool {
+	if seen.took < slowLook || time.Since(k.lastSlowLook) < truceMemory+seen.took {
 		return false
 	}
-	b.lastSlowLook = time.Now()
-	b.callTruce()
+	k.lastSlowLook = time.Now()
+	k.callTruce()
 	return true
 }
 
-func (b *band) redirectJoins(to, replace int32) {
-	for _, j := range b.joins {
-		j.from.reply(&Redirect{Band: b.id, To: to, Replace: replace})
-	}
-	b.joins = nil
-}
-
-// failJoins leaves it to the writers to ask again, unless the band is dead.
-func (b *band) failJoins(err error) {
-	if errors.Is(err, topic.ErrNotFound) {
-		b.beginTenure(newLastTenure(b))
-		return
-	}
-	b.joins = nil
-	if !errors.Is(err, context.Canceled) && !errors.Is(err, cluster.ErrEraOver) {
-		b.s.warn("cannot become a band's sequencer; will retry", "band", b.id, "error", err)
-	}
-}
-
-func (b *band) open(ctx context.Context, seen sighting) {
-	b.seeking = true
-	b.s.tasks.Go(func() {
-		opened, err := b.commitOpener(ctx, seen)
-		b.post(func() {
-			b.seeking = false
-			switch {
-			case errors.Is(err, errLostRace):
-				b.s.metrics.conflicts.Inc() // the Joins are still there, so the band looks again
-			case err != nil:
-				b.failJoins(err)
-			default:
-				b.s.metrics.terms.WithLabelValues(reasonTakeover).Inc()
-				b.beginTenure(newTenure(ctx, b, seen.era, opened))
-			}
-		})
+// putOff tells some of the waiting writers to ask again.
+func (k *takeover) putOff(which func(waitingJoin) bool) {
+	k.joins = slices.DeleteFunc(k.joins, func(j waitingJoin) bool {
+		chosen := which(j)
+		if chosen {
+			j.from.reply(&Deferred{Band: j.Band})
+		}
+		return chosen
 	})
 }
 
-// commitOpener begins a term, and returns the band as the catalog then has it.
-// An opener whose outcome is unknown is given up: the next one takes the next position.
-func (b *band) commitOpener(ctx context.Context, seen sighting) (*lane.BandLog, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	now := b.s.cfg.Now()
-	if now.IsZero() {
-		return nil, errors.New("the clocks do not agree on the time of day")
+func (k *takeover) redirect(to int32, replace func(*Join) int32) {
+	for _, j := range k.joins {
+		j.from.reply(&Redirect{Band: j.Band, To: to, Replace: replace(j.Join)})
 	}
-	opener := b.id.Opener(seen.newest, b.s.cfg.Broker, now.UnixMilli())
-	first := step{band: b.id, era: seen.era, head: opener.Position - 1, entries: [][]byte{opener.Encode()}, oldest: cluster.NoObjects}
-	result := b.s.committer.commitOne(ctx, first)
-	for retry := (backoff.Backoff{Min: minRetry, Max: maxRetry}); errors.Is(result.err, catalog.ErrConflict) && retry.Wait(ctx) == nil; {
-		result = b.s.committer.commitOne(ctx, first)
-	}
-	if result.err != nil {
-		return nil, result.err
-	}
-	if !result.applied {
-		return nil, errLostRace
-	}
-
-	// Reading only now keeps the race for the position short.
-	stored, err := b.s.log.ReadBand(ctx, b.id)
-	if err != nil {
-		return nil, err
-	}
-	if len(stored.Entries) == 0 || stored.Newest().Position != opener.Position {
-		return nil, errLostRace
-	}
-	return stored, b.awaitRepairs(ctx, stored)
-}
-
-// awaitRepairs waits until the transcript has every entry that no claim can prove. A restore would stop before it.
-func (b *band) awaitRepairs(ctx context.Context, stored *lane.BandLog) error {
-	if b.s.cfg.Transcript == nil {
-		return nil
-	}
-	for _, e := range slices.Backward(stored.Entries) {
-		if e.Broker == Nobody {
-			return b.s.cfg.Transcript.AwaitRevision(ctx, e.Revision)
-		}
-	}
-	return nil
-}
-
-func (b *band) beginTenure(t *tenure) {
-	b.tenure = t
-	b.s.tenures.Add(1)
-	hinted := b.hinted()
-	if hinted != b.s.cfg.Broker && slices.ContainsFunc(b.joins, func(j waitingJoin) bool { return j.Replace == hinted }) {
-		b.replaced = hinted
-		b.returnWait.impose(minReturnWait, maxReturnWait, contestMemory)
-		b.lastContested = time.Now()
-	}
-	for _, j := range b.joins {
-		t.welcome(j.from, j.Writer)
-	}
-	b.joins = nil
-}
-
-// endTenure forgets all that the tenure had, if there is one, and sends its writers to a broker.
-func (b *band) endTenure(to, replace int32) {
-	t := b.tenure
-	if t == nil {
-		return
-	}
-	b.tenure = nil
-	t.release()
-	for _, m := range t.members {
-		m.session.reply(&Redirect{Band: b.id, To: to, Replace: replace})
-	}
-	b.s.tenures.Add(-1)
-}
-
-// startOver is the one remedy for whatever makes a tenure's memory doubtful. Its writers join again.
-func (t *tenure) startOver() { t.b.endTenure(t.s.cfg.Broker, Nobody) }
-
-// yield ends a tenure that has found another's entry in its way. That may be unreadable, and nil.
-func (t *tenure) yield(found *lane.BandEntry) {
-	t.s.metrics.conflicts.Inc()
-	winner := holderAfter(found)
-	if winner == Nobody || winner == t.s.cfg.Broker {
-		t.startOver()
-		return
-	}
-	t.b.callTruce()
-	t.b.endTenure(winner, Nobody)
-}
-
-// A handover gives a band to the broker that routing hints at. The sequencer stops claiming, commits
-// what is open, and sends the writers on. It is never the other broker that begins, so there is no fight.
-type handover struct {
-	hintedSince time.Time // zero while routing hints at this broker
-	resigning   time.Time // since when no claim has been issued
-}
-
-func (t *tenure) considerHandover() {
-	self, hinted := t.s.cfg.Broker, t.b.hinted()
-	if hinted == self || hinted == t.b.replaced && t.b.returnWait.lasts() {
-		t.handover = handover{}
-		return
-	}
-	if t.hintedSince.IsZero() {
-		t.hintedSince = time.Now()
-	}
-	tooSoon := time.Since(t.hintedSince) < handoverAfter || time.Since(t.began) < minTenure
-	if tooSoon && !t.s.draining.Load() {
-		return
-	}
-	if t.resigning.IsZero() {
-		t.resigning = time.Now()
-	}
-	if len(t.open) == 0 || time.Since(t.resigning) >= maxHandoverWait {
-		t.s.metrics.handovers.Inc()
-		t.b.endTenure(hinted, self)
-	}
+	k.joins = nil
 }

@@ -51,6 +51,7 @@ type tenure struct {
 
 	loader
 	sender
+	gap
 	handover
 	checkpointer
 }
@@ -79,6 +80,7 @@ func newTenure(running context.Context, b *band, era cluster.Era, stored *lane.B
 		firstTerm: opener.Position, opener: opener, committed: opener, revision: opener.Revision,
 		history: newHistory(stored), offers: map[string]*offer{},
 		began: time.Now(), lastOffer: time.Now(), lastProgress: time.Now(),
+		gap: gap{lastKnock: opener.Revision}, // earlier ones were for another sequencer
 	}
 	t.spawn = func(task func(context.Context) func()) {
 		b.s.tasks.Go(func() { t.post(task(ctx)) })

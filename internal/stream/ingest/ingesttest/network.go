@@ -29,7 +29,8 @@ type Node struct {
 	Sequencer *sequence.Sequencer
 
 	network *Network
-	cutOff  time.Time // zero unless it is; guarded by Network.mu
+	cutOff  time.Time     // zero unless it is; guarded by Network.mu
+	cuts    map[*Node]cut // of its writer's links; guarded likewise
 	pumps   sync.WaitGroup
 }
 
@@ -48,7 +49,7 @@ func (n *Network) Add(writing ingest.Config, sequencing sequence.Config) *Node {
 	sequencing.Logger = writing.Logger
 	sequencing.Registerer = writing.Registerer
 
-	node := &Node{Sequencer: sequence.New(sequencing), network: n}
+	node := &Node{Sequencer: sequence.New(sequencing), network: n, cuts: map[*Node]cut{}}
 	writing.Sequencers = node
 	node.Writer = ingest.New(writing)
 
@@ -96,6 +97,35 @@ func (node *Node) CutOff(cut bool) {
 	}
 }
 
+// A Fault is a way in which the links from one writer to one sequencer fail.
+type Fault int
+
+// The zero Fault is none.
+const (
+	LosesAll Fault = iota + 1
+	LosesReplies
+	Refuses
+)
+
+type cut struct {
+	fault Fault
+	since time.Time
+}
+
+// CutLinkTo gives a fault to the links from this broker's writer to another's sequencer, and not to those the other way.
+func (node *Node) CutLinkTo(other *Node, fault Fault) {
+	n := node.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	node.cuts[other] = cut{fault, time.Now()}
+	for l := range n.links {
+		if l.fault() == Refuses {
+			l.close()
+		}
+		l.changed.Broadcast()
+	}
+}
+
 // BreakLinks closes those between this broker and the others. What is on its way is lost.
 func (node *Node) BreakLinks() {
 	n := node.network
@@ -108,6 +138,9 @@ func (node *Node) BreakLinks() {
 	}
 }
 
+// Patience implements sequence.Dialer.
+func (node *Node) Patience() time.Duration { return SilentAfter }
+
 // Dial implements sequence.Dialer.
 func (node *Node) Dial(broker int32, writer sequence.Receiver) sequence.Link {
 	n := node.network
@@ -119,7 +152,7 @@ func (node *Node) Dial(broker int32, writer sequence.Receiver) sequence.Link {
 	}
 	defer n.mu.Unlock()
 	l := &link{from: node, to: to, changed: sync.NewCond(&n.mu)}
-	if to == nil {
+	if to == nil || l.fault() == Refuses {
 		l.closed = true
 		node.pumps.Go(writer.Closed)
 		return l
@@ -127,11 +160,11 @@ func (node *Node) Dial(broker int32, writer sequence.Receiver) sequence.Link {
 	n.links[l] = true
 	node.pumps.Go(func() {
 		far := to.Sequencer.Connect(l)
-		pump(l, &l.requests, func(r sequence.Request) { far.Send(r) })
+		pump(l, &l.requests, LosesAll, func(r sequence.Request) { far.Send(r) })
 		far.Close()
 	})
 	node.pumps.Go(func() {
-		pump(l, &l.replies, writer.Receive)
+		pump(l, &l.replies, LosesReplies, writer.Receive)
 		writer.Closed()
 	})
 	return l
@@ -160,13 +193,14 @@ func push[T any](l *link, queue *[]packet[T], messages ...T) {
 	l.changed.Broadcast()
 }
 
-// pump delivers one direction's messages until the link closes.
-func pump[T any](l *link, queue *[]packet[T], deliver func(T)) {
+// pump delivers one direction's messages until the link closes. heldBy is the least fault that stops them.
+func pump[T any](l *link, queue *[]packet[T], heldBy Fault, deliver func(T)) {
 	mu := l.changed.L
 	mu.Lock()
 	defer mu.Unlock()
 	for !l.closed {
-		if len(*queue) == 0 || !l.from.cutOff.IsZero() || !l.to.cutOff.IsZero() {
+		held := l.fault() == heldBy || l.fault() == LosesAll
+		if len(*queue) == 0 || held || !l.from.cutOff.IsZero() || !l.to.cutOff.IsZero() {
 			l.changed.Wait()
 			continue
 		}
@@ -189,11 +223,15 @@ func (l *link) Send(requests ...sequence.Request) { push(l, &l.requests, request
 
 func (l *link) Receive(reply sequence.Reply) { push(l, &l.replies, reply) }
 
+func (l *link) fault() Fault { return l.from.cuts[l.to].fault }
+
 func (l *link) Silent() bool {
 	l.changed.L.Lock()
 	defer l.changed.L.Unlock()
 	long := func(node *Node) bool { return !node.cutOff.IsZero() && time.Since(node.cutOff) >= SilentAfter }
-	return !l.closed && (long(l.from) || long(l.to))
+	own := l.from.cuts[l.to]
+	faulty := own.fault != 0 && time.Since(own.since) >= SilentAfter
+	return !l.closed && (faulty || long(l.from) || long(l.to))
 }
 
 func (l *link) Close() {

@@ -1,0 +1,191 @@
+package sequence
+
+// The calls to the catalog that a takeover asks for. takeover.go has the decisions.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// lastTerm is that of a band whose topics are all deleted. It has no entries, and nobody can end it.
+const lastTerm = lane.Position(math.MaxInt64)
+
+var (
+	errLostRace    = errors.New("another entry took the position")
+	errDamagedBand = errors.New("the band has a damaged entry")
+)
+
+// seekTenure gives the takeover its tick.
+func (b *band) seekTenure(ctx context.Context) {
+	next := b.takeover.tick()
+	if next == doNothing {
+		return
+	}
+	dated := b.takeover.datedTerm
+	b.s.tasks.Go(func() {
+		seen, err := b.look(ctx, dated, next == doInspect)
+		b.post(func() {
+			if err != nil {
+				b.fail(err)
+				return
+			}
+			switch b.takeover.sighted(seen, b.hinted()) {
+			case doKnockAndOpen:
+				b.knock(ctx)
+				b.open(ctx, seen)
+			case doOpen:
+				b.open(ctx, seen)
+			default:
+			}
+		})
+	})
+}
+
+// look finds out who holds the band. dated is a term whose age is known already.
+func (b *band) look(ctx context.Context, dated lane.Position, inspect bool) (seen sighting, err error) {
+	if inspect {
+		if _, err := b.read(ctx); err != nil {
+			return sighting{}, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	began := time.Now()
+	seen.era, err = b.s.cfg.Cluster.Era(ctx)
+	if err != nil {
+		return sighting{}, err
+	}
+	view, err := b.s.cfg.Catalog.Read(ctx, catalog.Latest, b.id.NewestEntry())
+	if err != nil {
+		return sighting{}, err
+	}
+	seen.took = time.Since(began)
+	if view.First(0).Revision == 0 {
+		return seen, nil
+	}
+	seen.newest, err = lane.DecodeBandItem(view.First(0))
+	if err != nil {
+		return sighting{}, err
+	}
+	// Each further call gives the holder time to take the next position.
+	if seen.newest.Term == dated {
+		return seen, nil
+	}
+	seen.age = contestMemory // if the opener has been trimmed
+	item, err := catalog.Get(ctx, b.s.cfg.Catalog, b.id.Key(seen.newest.Term))
+	if opener, absent := lane.DecodeBandItem(item); absent == nil {
+		seen.age = b.s.cfg.Now().Sub(time.UnixMilli(opener.TimeMs))
+	}
+	return seen, err
+}
+
+func (b *band) read(ctx context.Context) (*lane.BandLog, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	stored, err := b.s.log.ReadBand(ctx, b.id)
+	if damage.Is(err) {
+		return nil, fmt.Errorf("%w: %w", errDamagedBand, err)
+	}
+	return stored, err
+}
+
+// fail leaves it to the writers to ask again, unless the band is dead.
+func (b *band) fail(err error) {
+	if errors.Is(err, topic.ErrNotFound) {
+		b.beginTenure(newLastTenure(b))
+		return
+	}
+	b.takeover.failed(err)
+	switch {
+	case errors.Is(err, errLostRace):
+		b.s.metrics.conflicts.Inc()
+	case !errors.Is(err, context.Canceled) && !errors.Is(err, cluster.ErrEraOver):
+		b.s.warn("cannot become a band's sequencer; will retry", "band", b.id, "error", err)
+	}
+}
+
+func (b *band) open(ctx context.Context, seen sighting) {
+	b.s.tasks.Go(func() {
+		opened, err := b.openTerm(ctx, seen)
+		b.post(func() {
+			if err != nil {
+				b.fail(err)
+				return
+			}
+			b.s.metrics.terms.WithLabelValues(reasonTakeover).Inc()
+			b.beginTenure(newTenure(ctx, b, seen.era, opened))
+		})
+	})
+}
+
+// openTerm begins a term, and returns the band as the catalog then has it.
+func (b *band) openTerm(ctx context.Context, seen sighting) (*lane.BandLog, error) {
+	now := b.s.cfg.Now()
+	if now.IsZero() {
+		return nil, errors.New("the clocks do not agree on the time of day")
+	}
+	opener := b.id.Opener(seen.newest, b.s.cfg.Broker, now.UnixMilli())
+	if err := b.commitOpener(ctx, seen.era, opener); err != nil {
+		return nil, err
+	}
+
+	// Reading only now keeps the race for the position short.
+	stored, err := b.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(stored.Entries) == 0 || stored.Newest().Position != opener.Position {
+		return nil, errLostRace
+	}
+	return stored, b.awaitRepairs(ctx, stored)
+}
+
+// commitOpener gives up an opener whose outcome is unknown: the next one takes the next position.
+func (b *band) commitOpener(ctx context.Context, era cluster.Era, opener *lane.BandEntry) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	first := step{band: b.id, era: era, head: opener.Position - 1, entries: [][]byte{opener.Encode()}, oldest: cluster.NoObjects}
+	result := b.s.committer.commitOne(ctx, first)
+	for retry := (backoff.Backoff{Min: minRetry, Max: maxRetry}); errors.Is(result.err, catalog.ErrConflict) && retry.Wait(ctx) == nil; {
+		result = b.s.committer.commitOne(ctx, first)
+	}
+	if result.err == nil && !result.applied {
+		return errLostRace
+	}
+	return result.err
+}
+
+// awaitRepairs waits until the transcript has every entry that no claim can prove. A restore would stop before it.
+func (b *band) awaitRepairs(ctx context.Context, stored *lane.BandLog) error {
+	if b.s.cfg.Transcript == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, e := range slices.Backward(stored.Entries) {
+		if e.Broker == Nobody {
+			return b.s.cfg.Transcript.AwaitRevision(ctx, e.Revision)
+		}
+	}
+	return nil
+}
+
+func (b *band) beginTenure(t *tenure) {
+	b.tenure = t
+	b.s.tenures.Add(1)
+	b.stopKnocking()
+	for _, j := range b.takeover.opened(b.hinted()) {
+		t.welcome(j.from, j.Writer)
+	}
+}
