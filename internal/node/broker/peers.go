@@ -12,7 +12,7 @@ import (
 // newPeers returns the links between this broker's writer and sequencer, and those of all others.
 func (p *parts) newPeers() *peer.Network {
 	return peer.New(peer.Config{
-		Cluster: p.member.KafkaID(), Self: p.cfg.Self.ID, Local: p.sequencer.Connect, Dial: p.dialSequencer,
+		Cluster: p.member.KafkaID(), Aliases: p.member.KafkaIDs(), Self: p.cfg.Self.ID, Local: p.sequencer.Connect, Dial: p.dialSequencer,
 		Logger: p.cfg.Logger, Registerer: p.cfg.Registerer,
 	})
 }

@@ -53,6 +53,9 @@ func (c *Cluster) KafkaID() string {
 	return c.identity.kafkaID()
 }
 
+// KafkaIDs returns all that KafkaID may have returned on any node, since KeepID can be set while nodes run.
+func (c *Cluster) KafkaIDs() []string { return []string{c.identity.ID, c.identity.kafkaID()} }
+
 // kafkaID derives 16 bytes in base64, which is what tools expect of a Kafka cluster's id.
 func (id Identity) kafkaID() string {
 	sum := sha256.Sum256([]byte(id.ID))

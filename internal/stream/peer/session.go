@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -63,7 +64,8 @@ func (s *session) greet(first any) error {
 	if !isHello {
 		return fmt.Errorf("%w: it begins with a %T", errMalformed, first)
 	}
-	if h.Cluster != cfg.Cluster || h.Broker != cfg.Self {
+	ours := h.Cluster == cfg.Cluster || slices.Contains(cfg.Aliases, h.Cluster)
+	if !ours || h.Broker != cfg.Self {
 		return fmt.Errorf("%w: broker %d of cluster %.40q", errStranger, h.Broker, h.Cluster)
 	}
 	s.sequencer = cfg.Local(s)
