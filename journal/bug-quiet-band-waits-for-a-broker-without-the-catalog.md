@@ -28,8 +28,8 @@ Each was tried with all messages lost, only replies lost, and connections refuse
 | The longest wait of a run | Before, in a sample of 462 | After, in all 7,290 |
 |---|---|---|
 | Over 30 s | Nearly three in ten | None |
-| Idle band, worst | The whole cut | 2.5 s |
-| Busy band, worst | The whole cut | 13 s |
+| Idle band, worst | The whole cut | 2.1 s |
+| Busy band, worst | The whole cut | 13.5 s |
 
 `go test ./internal/stream/sequence -run HoweverLinks -cut-stride 1 -timeout 0` tries them all. By default it tries one in 59.
 
@@ -42,7 +42,8 @@ Two hundred brokers write ten bands for a minute. A PUT takes 0.2 to 2 s, and a 
 | As it was | 18 (one run) |
 | The rule, beside the old answer to `Stalled` | 18 (one run) |
 | `Stalled` only makes the writer insist. The notice is eight times the slowest look, up to 4 s | 1 to 3, in 6 runs of 25 |
-| **Each slow look adds 2 s to the notice, up to 20 s** | None |
+| Each slow look adds 2 s to the notice, up to 20 s | 1, in 1 run of 100, probably after two lucky looks |
+| **That, and the notice begins at a third of the writer's wait** | None so far |
 
 **A wrong guess:** that the new rule was the danger. The storm was there already: one `Stalled` deposed a sequencer even if it had committed since, and its successor stalled as it loaded.
 Not built: `Stalled` as the reply to a slow Join. An outage of the whole catalog would make every broker say it.

@@ -190,7 +190,7 @@ func (s *sequencers) isServed(b *band) bool {
 func (s *sequencers) join(b *band, broker, replace int32) {
 	join := sequence.Join{Band: b.id, Writer: s.name, Replace: replace}
 	if broker == s.cfg.Broker && s.isOverdue(b) {
-		s.post(s.linkTo(broker), &sequence.Insist{Join: join})
+		s.post(s.linkTo(broker), &sequence.Insist{Join: join, Waited: b.wait.length})
 	} else {
 		s.post(s.linkTo(broker), &join)
 	}

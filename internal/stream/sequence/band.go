@@ -107,6 +107,7 @@ func (b *band) receive(from *session, request Request) {
 		b.join(from, request, false)
 		return
 	case *Insist:
+		b.takeover.noteWait(request.Waited)
 		b.join(from, &request.Join, true)
 		return
 	}

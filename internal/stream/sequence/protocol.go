@@ -127,7 +127,11 @@ type Join struct {
 }
 
 // Insist is a Join that asks to replace whichever broker has the band. Only the writer's own sequencer takes one.
-type Insist struct{ Join }
+type Insist struct {
+	Join
+	// Waited is how long the writer has had no commit. The higher the load, the later it insists.
+	Waited time.Duration
+}
 
 // Welcome says that the broker sequences the band, in a term whose opener is committed.
 type Welcome struct {

@@ -21,6 +21,8 @@ const (
 	turnLooks = 8
 	// minNotice is enough for a writer to reach a holder that is well.
 	minNotice = 200 * time.Millisecond
+	// noticesPerWait makes a notice a part of the wait that has led to it.
+	noticesPerWait = 3
 	// maxNotice is for a catalog that stays slow, as under overload. Clients wait for longer.
 	maxNotice = 20 * time.Second
 
@@ -54,6 +56,7 @@ type takeover struct {
 	termBegan     time.Time
 	notice        notice
 	lastInsisted  time.Time
+	waited        time.Duration // by the writer that insists
 	truce         penalty
 	lastSlowLook  time.Time
 	lastKnock     time.Time
@@ -134,6 +137,9 @@ func (k *takeover) join(from *session, join *Join, insists bool) {
 	k.leave(from)
 	k.joins = append(k.joins, waitingJoin{join, from, time.Now(), insists})
 }
+
+// noteWait takes the Waited of an Insist.
+func (k *takeover) noteWait(waited time.Duration) { k.waited = waited }
 
 // leave forgets a session's Join.
 func (k *takeover) leave(from *session) {
@@ -250,7 +256,9 @@ func (k *takeover) hasHadItsTurn(seen sighting) bool {
 	}
 
 	if k.notice.given.IsZero() || k.notice.holder != holder {
-		k.notice = notice{holder: holder, given: time.Now(), length: minNotice}
+		// A long wait is a sign of load too, since even an overloaded catalog answers a look or two at once.
+		length := min(max(k.waited/noticesPerWait, minNotice), maxTruce)
+		k.notice = notice{holder: holder, given: time.Now(), length: length}
 	}
 	k.notice.allowFor(seen.took)
 	warned := slices.ContainsFunc(k.joins, naming(holder)) || time.Since(k.notice.given) >= k.notice.length
