@@ -29,7 +29,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -64,8 +63,6 @@ const (
 	indexCacheBytes = 16 << 20
 	// maxAttempts allows for the table and the sweep overtaking a load. Each keeps the last one's work.
 	maxAttempts = 5
-	// maxSurveyGets bounds the spills that all loads read at once to find where their tails begin.
-	maxSurveyGets = 96
 	// failureLogGap is the least time between two log lines about other brokers.
 	failureLogGap = 10 * time.Second
 )
@@ -105,13 +102,13 @@ type Table struct {
 
 // A Loader loads the tables of all topics.
 type Loader struct {
-	cfg       Config
-	reader    snapshot.Reader
-	index     *index.Reader
-	log       lane.Log
-	surveyLog lane.Log
-	layouts   fold.Layouts
-	checker   *readback.Checker
+	cfg      Config
+	reader   snapshot.Reader
+	index    *index.Reader
+	log      lane.Log
+	surveyed *surveyStore
+	layouts  fold.Layouts
+	checker  *readback.Checker
 
 	loads        *fair.Slots
 	shelf        *shelf
@@ -141,13 +138,13 @@ type views struct {
 func New(cfg Config) *Loader {
 	cfg.DelegateBytes = cmp.Or(cfg.DelegateBytes, defaultPartBytes)
 	l := &Loader{
-		cfg:       cfg,
-		reader:    snapshot.NewReader(cfg.Store, cfg.Bucket),
-		index:     index.NewReader(cfg.Store, indexCacheBytes),
-		log:       lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
-		surveyLog: lane.Log{Catalog: cfg.Catalog, Store: narrowStore{cfg.Store, semaphore.NewWeighted(maxSurveyGets)}},
-		layouts:   fold.Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Room: cfg.LayoutRoom, Logger: cfg.Logger},
-		checker:   readback.New("live", cfg.Store, cfg.Logger, cfg.Registerer),
+		cfg:      cfg,
+		reader:   snapshot.NewReader(cfg.Store, cfg.Bucket),
+		index:    index.NewReader(cfg.Store, indexCacheBytes),
+		log:      lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
+		surveyed: newSurveyStore(cfg.Store),
+		layouts:  fold.Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Room: cfg.LayoutRoom, Logger: cfg.Logger},
+		checker:  readback.New("live", cfg.Store, cfg.Logger, cfg.Registerer),
 
 		loads:      fair.NewSlots(maxLoads, maxWaitingLoads),
 		shelf:      newShelf(cfg.MemoryBytes / viewsShare),

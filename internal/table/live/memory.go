@@ -1,15 +1,12 @@
 package live
 
 import (
-	"context"
 	"math"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // The shares of Config.MemoryBytes, as divisors.
@@ -96,18 +93,4 @@ func (h *holding) set(bytes int64) (fits bool) {
 	h.bytes = bytes
 	s.trim(h.of)
 	return s.bytes <= s.limitBytes || bytes <= s.limitBytes/maxLoads
-}
-
-// A narrowStore makes only so many GETs at once.
-type narrowStore struct {
-	objstore.Store
-	gets *semaphore.Weighted
-}
-
-func (s narrowStore) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
-	if err := s.gets.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.gets.Release(1)
-	return s.Store.Get(ctx, name, r)
 }

@@ -44,7 +44,10 @@ func (l *Loader) survey(ctx context.Context, m *moment) (*tail, error) {
 	for _, share := range m.topic.Shares() {
 		queries = append(queries, lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), frontier.Folded(share.Lane))})
 	}
-	backlogs, err := l.surveyLog.Backlogs(ctx, m.revision, queries...)
+	backlogs, err := lane.Log{Catalog: l.cfg.Catalog, Store: l.surveyed}.Backlogs(ctx, m.revision, queries...)
+	if Damaged(err) {
+		l.surveyed.forget()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("topic %s: %w", m.topic.Name, err)
 	}
