@@ -21,12 +21,15 @@ Six clusters at once on four busy cores, two for each row. A run took 226 to 314
 | Loads overlap | 20.2 s; 24.8 s | 10.4 s; 11.7 s | 481; 463 |
 | And patience follows the store | 19.3 s; 24.4 s | 10.2 s; 9.9 s | 202; 190 |
 
-**What is left.** Those runs are few, and the margin at that pace is thin. A store that takes 5 s for every request still gives a 503, as promised.
-Remembering the spill that each survey reads again would save one round of five. That was not built.
+**A third cause.** Three more runs shared those cores with two other suites, and all failed. Every request took 4 to 9 s, and in one run the test's own reader timed out.
+One load had spent 11 s on the spill in which its tail begins, which each load read again before it could do anything. A broker now remembers the last 32 of those reads, in at most 8 MiB.
+That was not measured by itself. With all three fixes, three runs at CI's pace (122 to 136 s) passed, and their longest answers took 8.8 to 9.8 s.
+
+**What is left.** A load still makes three requests in a row at the least. A store that takes 8 s for each gives a 503, as promised, and the test then fails.
 
 **A wrong guess.** That compactors overtook the load again and again. The traced load made one attempt.
 
 **The cost.** While loads take over 4 s, a broker has up to seven of one table at once, each with its three small uploads. They share their pieces.
 Just after a slow spell, a paused helper holds up a part for as long as 8 s, where it was one.
 
-**Shown by** `TestACallerDoesNotSpendItsTimeOnAnothersLoad` and `TestPartsAreNotFoldedTwiceWhileEveryBrokerIsSlow`. `TestLoadsThatOverlapAreExactWhileTheTableOvertakesThem` checks the answers. The test that failed is unchanged.
+**Shown by** `TestACallerDoesNotSpendItsTimeOnAnothersLoad` and `TestPartsAreNotFoldedTwiceWhileEveryBrokerIsSlow`, and by `TestTheSpillInWhichATailBeginsIsReadAgainOnlyIfItWasDamaged`. `TestLoadsThatOverlapAreExactWhileTheTableOvertakesThem` checks the answers. The test that failed is unchanged.

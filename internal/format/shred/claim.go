@@ -367,7 +367,6 @@ func (c *claimer) addColumn(g *group, of *sort) int {
 	if !ok || lastID > column.MaxID {
 		return 0
 	}
-	c.lastID = lastID
 
 	var path string
 	for n := c.tree.Node(g.parentID()); n != nil && n.Parent != nil; n = n.Parent {
@@ -376,10 +375,19 @@ func (c *claimer) addColumn(g *group, of *sort) int {
 	siblings := childrenOf(&c.layout.Typed, g.parentID())
 	wanted := g.member.name + "_" + string(added.Kind)
 	added.Name = wanted
-	for n := 2; c.paths[column.FoldCase(path+added.Name)] || c.isTaken(*siblings, added.Name); n++ {
-		added.Name = fmt.Sprint(wanted, "_", n)
+	// A layout that was lost may have made the same column. Its rows must go on filling that one.
+	i := slices.IndexFunc(*siblings, func(s column.Column) bool {
+		return s.Name == wanted && sameType(s, added) && c.layout.isOrphan(s.ID)
+	})
+	if i >= 0 {
+		added = (*siblings)[i]
+	} else {
+		for n := 2; c.paths[column.FoldCase(path+added.Name)] || c.isTaken(*siblings, added.Name); n++ {
+			added.Name = fmt.Sprint(wanted, "_", n)
+		}
+		*siblings = append(*siblings, added)
+		c.lastID = lastID
 	}
-	*siblings = append(*siblings, added)
 	made := map[int]string{added.ID: g.member.name}
 	maps.Copy(made, c.layout.Made)
 	c.layout.Made = made

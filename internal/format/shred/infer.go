@@ -62,8 +62,8 @@ func Infer(old Layout, v *Survey) Layout {
 	if l.addStrays(v) || noted {
 		l.Version = old.Version + 1
 	}
-	// Only drift gives a field a second column, whose name another field may then want.
-	if l.Version == old.Version || len(l.Drifted) == 0 {
+	// Only drift gives a field a second column, whose name another field may then want. A derived layout has forgotten that.
+	if l.Version == old.Version || len(l.Drifted) == 0 && (l.Inferred == nil || !l.Inferred.fillsOtherName(l.Typed)) {
 		return l
 	}
 	// The members that came with this survey are no news to relate.

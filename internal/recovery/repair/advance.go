@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
@@ -243,10 +244,14 @@ func (t *tableLook) writeAdvanced(ctx context.Context, advanced *Advanced) error
 		return err
 	}
 	if layout.Version > t.table.Layout.Version {
-		if t.table.Layout, err = t.completeLayout(ctx, layout, files); err != nil {
+		if layout, err = t.completeLayout(ctx, layout, files); err != nil {
 			return err
 		}
-		t.table.Layout.Version += skippedVersions
+		var known tablefile.Layout
+		if tablefile.HasGrown(layout, t.table.Layout) {
+			known = t.table.Layout
+		}
+		t.table.Layout = shred.Derived(known, layout, layout.Version+skippedVersions)
 		advanced.Layout = &t.table.Layout
 	}
 

@@ -96,7 +96,8 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 		return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
 	}
 	action := "took the columns from the newest table files; compactors tie the schemas to them again"
-	if past, found := t.pastLayoutFor(layout, values); found {
+	past, found := t.pastLayoutFor(layout, values)
+	if found {
 		layout = past
 		action = "put back an earlier layout from a backup; no table file is newer than that"
 	} else if layout, err = t.completeLayout(ctx, layout, files); err != nil {
@@ -104,7 +105,11 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 	}
 	// The lost layout may have been newer than every file, and a compactor may
 	// still have it. Its version must not be given to other columns.
-	layout.Version = max(layout.Version, t.table.Root.Iceberg.LayoutVersion()) + skippedVersions
+	version := max(layout.Version, t.table.Root.Iceberg.LayoutVersion()) + skippedVersions
+	if !found {
+		layout = shred.Derived(tablefile.Layout{}, layout, version)
+	}
+	layout.Version = version
 	txn.If = append(txn.If, catalog.Unchanged(index.RootKey(t.topic.ID), t.table.Root.Revision))
 	txn.Then = t.table.SetLayout(layout).Then
 	t.mended(item.Key, "%s", action)

@@ -1,0 +1,67 @@
+package tablefile
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
+
+// loseLayout leaves only what the newest file and a backup's layout tell.
+func (x *namedTable) loseLayout(backup Layout) *namedTable {
+	files := must(must(Open(x.files[len(x.files)-1].data)).Columns())
+	x.layout = shred.Derived(backup, files, files.Version+100)
+	return x
+}
+
+// inferAgain surveys the files in some order, as the backfill of a derived layout does.
+func (x *namedTable) inferAgain(order ...int) *namedTable {
+	x.register()
+	for _, i := range order {
+		survey := new(shred.Survey)
+		rewrite(x.t, x.layout, x.files[i].data, RewriteOptions{Survey: survey, Refill: true})
+		x.layout = shred.Infer(x.layout, survey)
+	}
+	return x
+}
+
+func TestARetypedFieldsNameIsNotOnItsOldColumnOnceTheLayoutIsLost(t *testing.T) {
+	texts := slices.Repeat([]string{`{"zip":"N1"}`}, 10)
+	all := "string: 10115" + strings.Repeat(" N1", 11)
+
+	t.Run("a backup has the change", func(t *testing.T) {
+		x := newNamedTable(t).fold(`{"zip":10115}`).fold(texts...).backfill()
+		backup := x.layout
+		x.fold(`{"zip":"N1","tip":1}`).loseLayout(backup).want("zip", all).
+			fold(`{"zip":"N1","tip":2}`).want("zip", all+" N1").want("tip", "double:"+strings.Repeat(" null", 11)+" 1 2")
+	})
+	for name, c := range map[string]struct {
+		hasBackup bool
+		order     []int
+	}{
+		"it came after the backup": {true, []int{0, 1}},
+		"numbers are met first":    {false, []int{0, 1}},
+		"text is met first":        {false, []int{1, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x := newNamedTable(t).fold(`{"zip":10115}`)
+			var backup Layout
+			if c.hasBackup {
+				backup = x.layout
+			}
+			x.fold(texts...).backfill().loseLayout(backup).want("zip", "away").
+				inferAgain(c.order...).backfill().fold(texts[0]).want("zip", all)
+		})
+	}
+}
+
+func TestAColumnThatIsNewerThanTheBackupWaitsForRowsThatARestoreWroteAgain(t *testing.T) {
+	x := newNamedTable(t).fold(`{"fare":1}`)
+	backup := x.layout
+	x.fold(`{"tip":1}`).fold(`{"tip":2}`)
+	data, _ := write(t, backup, x.events[1:2], 1)
+	x.files[1] = typedFile{data, backup.Version, 0}
+	x.loseLayout(backup).want("fare", "double: 1 null null").want("tip", "away").
+		inferAgain(1).backfill().want("tip", "double: null 1 2")
+}
