@@ -43,7 +43,7 @@ Two hundred brokers write ten bands for a minute. A PUT takes 0.2 to 2 s, and a 
 | The rule, beside the old answer to `Stalled` | 18 (one run) |
 | `Stalled` only makes the writer insist. The notice is eight times the slowest look, up to 4 s | 1 to 3, in 6 runs of 25 |
 | Each slow look adds 2 s to the notice, up to 20 s | 1, in 1 run of 100, probably after two lucky looks |
-| **That, and the notice begins at a third of the writer's wait** | None so far |
+| **That, and the notice begins at a third of the writer's wait** | None in 200 runs |
 
 **A wrong guess:** that the new rule was the danger. The storm was there already: one `Stalled` deposed a sequencer even if it had committed since, and its successor stalled as it loaded.
 Not built: `Stalled` as the reply to a slow Join. An outage of the whole catalog would make every broker say it.

@@ -9,4 +9,4 @@ Here it has no clock of its own. A broker knocks only for [a writer that insists
 
 **What it costs.** One more watch for each broker, and a read of an empty range every 5 s. The holder's writers wait out the gap.
 
-**Test.** `TestBrokersThatAreCutTwoAgainstTwoAllGetOn`.
+**Test.** `TestBrokersThatAreCutTwoAgainstTwoAllGetOn`. The longest wait, in simulated time, is 2.3 to 3.2 s in 60 runs. With the rule of progress and no knock it was 14 to 17 s in three.

@@ -48,7 +48,7 @@ func (w *world) longestAck(ctx context.Context, t *testing.T, producer int) (lon
 // Two brokers cannot reach two others, and all four write one band, so they must take it in turns.
 // The sequencer commits several times while a broker of the other pair reads the catalog and answers.
 func TestBrokersThatAreCutTwoAgainstTwoAllGetOn(t *testing.T) {
-	const producersEach, clientTimeout = 4, 30 * time.Second
+	const producersEach, longestWait = 4, 10 * time.Second
 	inBubble(t, func(t *testing.T) {
 		w := newWorld(&scenario{Brokers: 4, Compactors: 1, Grace: time.Minute, CheckpointEntries: 64, FlushAfter: 20 * time.Millisecond})
 		w.restartAll(w.nodes)
@@ -80,7 +80,7 @@ func TestBrokersThatAreCutTwoAgainstTwoAllGetOn(t *testing.T) {
 		producers.Wait()
 
 		t.Logf("the longest wait was %v", slices.Max(waits))
-		if slices.Max(waits) > clientTimeout || len(w.violations) > 0 { // in simulated time
+		if slices.Max(waits) > longestWait || len(w.violations) > 0 { // in simulated time
 			t.Error(waits, strings.Join(w.diary, "\n"))
 		}
 	})

@@ -39,8 +39,9 @@ def scenario(lab):
         lab.tool("repair")
         lab.tool("repair", "--accept-loss")
         say("after the repairs, a write gets", write(ask, "t", 0, "x", seconds=10), "; entries:", size())
-    if after[0] > before[0] + 30:
-        return f"one producer's one event made the band grow from {before[0]} to {after[0]} entries ({after[1] - before[1]} bytes) in a minute"
+    need(after[0] <= before[0] + 30, f"one producer's one event made the band grow from {before[0]} to {after[0]} entries in a minute")
+    if took is None:
+        return "the band took no write for a minute"
 
 
 play(scenario)
