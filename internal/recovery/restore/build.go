@@ -16,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/damage"
@@ -59,8 +60,9 @@ type builder struct {
 	named   map[segment.Ref]bool // the blocks that are known to have been committed, each by its firstCopy
 	trouble []error
 
-	newest map[lane.Band]*lane.BandEntry
-	proofs copies.Proofs
+	newest  map[lane.Band]*lane.BandEntry
+	proofs  copies.Proofs
+	sequels map[lane.Band]*claims.Sequel
 	// unsettled are the blocks of stranded claims, and of entries for topics that are lost.
 	unsettled   map[segment.Ref]bool
 	lacksClaims bool // some that were committed may not have been read
@@ -118,7 +120,7 @@ func build(ctx context.Context, cfg Config, store objstore.Store, epoch cluster.
 		// What the images and the claims say.
 		b.survey, b.copyKeys, b.readForks, b.readTables, b.readEntries, b.readEarlierEntries, b.inferEnds,
 		// What the bucket has beyond that.
-		b.readStrayFiles, b.noteFarFiles, b.revive, b.noteFiledEnds, b.readStrayStarts, b.readStrayBlocks,
+		b.readStrayFiles, b.noteFarFiles, b.settleStranded, b.revive, b.noteFiledEnds, b.readStrayStarts, b.readStrayBlocks,
 		// The result.
 		b.advanceTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.stageBands, b.limitStarts, b.carryGroups,
 	} {

@@ -28,10 +28,8 @@ func (b *builder) readClaims(ctx context.Context, anchor *claims.Anchor) error {
 			sequel.Stranded = nil
 		}
 		b.adopt(b.newest[band], anchor.Heads[band], sequel.Entries)
-		for _, e := range sequel.Stranded {
-			b.strand(e, sequel.Lost)
-		}
 	}
+	b.sequels = found.Bands
 	for _, err := range found.Unreadable {
 		b.report(fmt.Errorf("a segment may hold lost events of any partition, and its claims cannot be read: %w", err))
 		b.uncounted++

@@ -194,8 +194,8 @@ func TestPartitionsThatAreNewerThanTheFileComeBackAndGiveOutNoOffsetTwice(t *tes
 			before := w.consume()
 
 			w.restoreFromFile(file)
-			if lost := new(w.consume()).lost(t, before.events); len(lost) != 5 {
-				t.Errorf("only each partition's unfolded event has no offset, but %v are lost", lost)
+			if lost := new(w.consume()).lost(t, before.events); len(lost) != 2 || lost[0].partition < 3 || lost[1].partition < 3 {
+				t.Errorf("only the added partitions' unfolded events have no offsets, but %v are lost", lost)
 			}
 			w.dropSalvage()
 			w.wantAllBack(folded)

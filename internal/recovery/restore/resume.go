@@ -1,0 +1,148 @@
+package restore
+
+// Claims are followed from the newest anchor. If that is older than the last sweep, as a backup file's is, the
+// folded segments after it are gone, and every later claim is stranded. Among those is the whole unfolded tail.
+// So a restore goes on beyond the gap, with each claim that cannot have been cut.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/claims"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/copies"
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+// unsweptGenerations is how many of the newest the sweep leaves alone, unless the grace period is mere seconds.
+const unsweptGenerations = 45
+
+// settleStranded takes the stranded claims that it can, and has the offsets of the others skipped.
+func (b *builder) settleStranded(context.Context) error {
+	filed, newest := b.filedBySlot(), b.newestGeneration()
+	for band, sequel := range b.sequels {
+		var uncut []*lane.BandEntry
+		// Without a sign of later commits, the gap is a segment that was still on its way.
+		if b.mayLackImages() && (sequel.Lost || b.filesPassEntries(band, filed)) {
+			uncut = b.uncutAmong(sequel)
+		}
+		committed := committedByTerm(uncut)
+		taken := map[*lane.BandEntry]bool{}
+		for _, claim := range uncut {
+			// The term that cut an old claim may have left only late claims, which the sweep has had.
+			generation, _ := cluster.GenerationOf(claim.Segment)
+			couldBeNext := generation+unsweptGenerations > newest && b.leavesNoGap(claim, filed)
+			_, hasBlocks := copies.Listed(b.objects, claim.Segment)
+			if hasBlocks && (claim.Position <= committed[termOf(claim)] || couldBeNext) {
+				b.addBandEntry(claim)
+				taken[claim] = true
+			}
+		}
+		for _, claim := range sequel.Stranded {
+			if !taken[claim] {
+				b.strand(claim, sequel.Lost)
+			}
+		}
+	}
+	return nil
+}
+
+// uncutAmong returns the stranded claims of the restored epoch that no later one contradicts, in order.
+func (b *builder) uncutAmong(sequel *claims.Sequel) (uncut []*lane.BandEntry) {
+	var next *lane.BandEntry
+	for _, claim := range slices.Backward(sequel.Stranded) {
+		if cluster.Era(claim.Era).Epoch() != b.Root.Cluster.Epoch {
+			return nil // a later restore has given out offsets of its own
+		}
+		if next == nil || termOf(claim) == termOf(next) || claim.Position <= next.Base && !overlaps(claim, next) {
+			uncut = append(uncut, claim)
+			next = claim
+		}
+	}
+	slices.Reverse(uncut)
+	return uncut
+}
+
+// overlaps reports whether a claim gives out an offset that a later one takes for free.
+func overlaps(claim, later *lane.BandEntry) bool {
+	for _, id := range claim.Band.Lanes() {
+		ends := claim.Ends(id)
+		for slot, run := range later.Lane(id).Runs {
+			if ends[slot] > run.First {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+type term struct {
+	era    uint64
+	opener lane.Position
+}
+
+func termOf(e *lane.BandEntry) term { return term{e.Era, e.Term} }
+
+// committedByTerm returns how far some claims of one band say that their terms had got.
+func committedByTerm(ofBand []*lane.BandEntry) map[term]lane.Position {
+	committed := map[term]lane.Position{}
+	for _, claim := range ofBand {
+		committed[termOf(claim)] = max(committed[termOf(claim)], claim.Committed)
+	}
+	return committed
+}
+
+// leavesNoGap reports whether all offsets before a claim's events are known to have been given out.
+// To take a producer's later batch without its earlier one would break its order.
+func (b *builder) leavesNoGap(claim *lane.BandEntry, filed map[laneSlot]record.Offset) bool {
+	for _, id := range claim.Band.Lanes() {
+		l := b.lanes[id]
+		if l == nil || claim.Filled(id) == 0 {
+			continue
+		}
+		for i, run := range claim.Lane(id).Runs {
+			slot := lane.Slot(i)
+			if l.known.Has(slot) && run.End > run.First && run.First > max(l.given[slot], filed[laneSlot{id, slot}]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// filesPassEntries reports whether table files have offsets of a band that no known entry gave out.
+func (b *builder) filesPassEntries(band lane.Band, filed map[laneSlot]record.Offset) bool {
+	for _, id := range band.Lanes() {
+		for slot := range lane.Slot(lane.Slots) {
+			if l := b.lanes[id]; l != nil && filed[laneSlot{id, slot}] > l.given[slot] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// filedBySlot returns where the stray files end, in the partitions that the images know.
+func (b *builder) filedBySlot() map[laneSlot]record.Offset {
+	filed := map[laneSlot]record.Offset{}
+	for id, t := range b.tables {
+		ends := filedEnds(b.strayFiles[id])
+		for partition := range min(t.Partitions, int32(len(ends))) {
+			id, slot := t.Place(partition)
+			filed[laneSlot{id, slot}] = ends[partition]
+		}
+	}
+	return filed
+}
+
+// newestGeneration leaves out the tables' objects, whose names may be of generations to come.
+func (b *builder) newestGeneration() (newest cluster.Generation) {
+	for object := range b.objects {
+		if _, ofTable := topicOf(object); !ofTable {
+			generation, _ := cluster.GenerationOf(object)
+			newest = max(newest, generation)
+		}
+	}
+	return newest
+}

@@ -1,0 +1,87 @@
+package restore
+
+import (
+	"reflect"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/table/gc"
+)
+
+func (w *world) sweepLog() {
+	w.Pass(2)
+	cfg := gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, RecordHorizon: w.recorder.RecordHorizon, Logger: quiet}
+	w.Must(gc.New(cfg).SweepLog(w.ctx))
+}
+
+// passASlowWriter has two segments committed in the other order than their own claims say.
+func (w *world) passASlowWriter() {
+	_, slow := w.Upload(w.a)
+	_, quick := w.Upload(w.a)
+	w.Must(quick())
+	w.Must(slow())
+}
+
+func TestARestoreFromAnOldFileBringsBackTheUnfoldedTail(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"one term":      func(*world) {},
+		"a slow writer": (*world).passASlowWriter,
+		"a table that lags": func(w *world) {
+			w.Produce(w.b)
+			w.fold(w.b)
+			w.sweepLog()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				file, _ := w.fileThatTheSweepOvertakes()
+				w.Produce(w.a, w.b)
+				w.fold(w.a)
+				w.Produce(w.a, w.b)
+				meanwhile(w)
+				w.Produce(w.a, w.b)
+				before := w.consume()
+
+				account := w.restoreFromFile(file)
+				if after := w.consume(); !reflect.DeepEqual(before, after) {
+					t.Fatalf("%v are lost, and %d events are salvaged:\n%s", after.lost(t, before.events), len(after.salvaged), account)
+				}
+				w.wantAllBack(before)
+			})
+		})
+	}
+}
+
+func TestARestoreFromAnOldFileTakesNoClaimThatWasCut(t *testing.T) {
+	for name, cut := range map[string]func(*world){
+		"and never committed": func(w *world) {
+			w.Upload(w.a)
+			w.Produce(w.a)
+		},
+		"by a term that the sweep has hidden": func(w *world) {
+			w.passASlowWriter()
+			w.Pass(unsweptGenerations)
+			w.sweepLog()
+			w.Must(w.Store.Put(w.ctx, segment.Name(w.Cluster.NewName()), segment.AppendTrailer(nil, nil)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				file, _ := w.fileThatTheSweepOvertakes()
+				cut(w)
+				before := w.consume()
+				w.restoreFromFile(file)
+				after := w.consume()
+				for at, value := range after.events {
+					if before.events[at] != value {
+						t.Errorf("%v had %q, and now has %q", at, before.events[at], value)
+					}
+				}
+				w.Must(after.nowhere(t, before))
+			})
+		})
+	}
+}
