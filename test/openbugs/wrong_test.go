@@ -81,3 +81,7 @@ func TestADenialStopsCreationOnFirstUse(t *testing.T) {
 func TestKeywordsBesideARefDoNotCountInDraft7(t *testing.T) {
 	play(t, "guards/ref_siblings.py")
 }
+
+func TestDuckDBWithASlowClockReadsTheNewestSnapshot(t *testing.T) {
+	play(t, "core/duckdb-with-a-slow-clock")
+}
