@@ -28,8 +28,8 @@ Each was tried with all messages lost, only replies lost, and connections refuse
 | The longest wait of a run | Before, in a sample of 462 | After, in all 7,290 |
 |---|---|---|
 | Over 30 s | Nearly three in ten | None |
-| Idle band, worst | The whole cut | 2.1 s |
-| Busy band, worst | The whole cut | 13.5 s |
+| Idle band, worst | The whole cut | 2.4 s |
+| Busy band, worst | The whole cut | 13 s |
 
 `go test ./internal/stream/sequence -run HoweverLinks -cut-stride 1 -timeout 0` tries them all. By default it tries one in 59.
 
