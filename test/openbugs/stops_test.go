@@ -10,10 +10,6 @@ func TestARunningCompactorRebuildsALostIndexPage(t *testing.T) {
 	play(t, "operator/lost_page_cached.py")
 }
 
-func TestACatalogMemberKeepsItsLastGoodCertificate(t *testing.T) {
-	play(t, "secured/half-replaced-certificate-stops-the-catalog")
-}
-
 func TestKafkaPythonOutlivesACatalogOutageOfASecuredCluster(t *testing.T) {
 	play(t, "secured/kafka-python-dies-at-an-unanswered-login")
 }

@@ -64,7 +64,9 @@ func embedConfig(cfg Config, cluster string, logger *zap.Logger) (*embed.Config,
 	c.ListenPeerUrls, c.AdvertisePeerUrls = nil, []url.URL{{Scheme: cfg.TLS.Scheme(), Host: cfg.Members[cfg.Name]}}
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, []url.URL{{Scheme: cfg.TLS.Scheme(), Host: listen.String()}}
 	if cfg.TLS != nil {
-		c.PeerTLSInfo = raftTLS(cfg.TLS)
+		if c.PeerTLSInfo, err = raftTLS(cfg.TLS); err != nil {
+			return nil, err
+		}
 	}
 	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
 	c.QuotaBackendBytes = cfg.QuotaBytes

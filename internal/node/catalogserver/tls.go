@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"reflect"
 	"strings"
 	"sync"
 	"time"
@@ -38,11 +40,26 @@ func (cfg Config) peerURLs() map[string]string {
 	return urls
 }
 
-// raftTLS is for the connections that etcd itself makes. It reads the certificate
-// at each handshake, but the CA only once.
-func raftTLS(source *certs.Source) transport.TLSInfo {
+// raftTLS is for the connections that etcd itself makes. They show the source's last good
+// pair, whatever the files hold. etcd reads the CA only once.
+//
+// At each handshake etcd reads two files and hands them to a private function. So that is
+// replaced, and the files are ones that can always be read.
+func raftTLS(source *certs.Source) (transport.TLSInfo, error) {
 	files := source.Config()
-	return transport.TLSInfo{CertFile: files.Cert, KeyFile: files.Key, TrustedCAFile: files.CA, AllowedCNs: []string{files.NodeName}}
+	info := transport.TLSInfo{CertFile: os.DevNull, KeyFile: os.DevNull, TrustedCAFile: files.CA, AllowedCNs: []string{files.NodeName}}
+	var parse *func(cert, key []byte) (tls.Certificate, error)
+	if err := findField(reflect.ValueOf(&info).Elem(), "parseFunc", &parse); err != nil {
+		return info, fmt.Errorf("this build cannot give etcd its certificate: %w", err)
+	}
+	*parse = func(_, _ []byte) (tls.Certificate, error) {
+		own := source.Client().Certificates
+		if len(own) == 0 {
+			return tls.Certificate{}, errors.New("a member needs a certificate and its key")
+		}
+		return own[0], nil
+	}
+	return info, nil
 }
 
 // sealDials makes a transport's https requests use the certificate and CA of the moment.
