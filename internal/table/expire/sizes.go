@@ -33,6 +33,8 @@ const (
 	sliceCacheBytes = 32 << 20
 	// slackShare lets a partition pass its limit by an eighth. Each rise of a start has a file rewritten.
 	slackShare = 8
+	// spareEventBytes is how much a partition may keep beyond its slack, uncompressed: a full page group.
+	spareEventBytes = 6 << 20
 	// leastRecordBytes is what a record takes in a Kafka batch beside its key, value and headers.
 	leastRecordBytes = 7
 )
@@ -64,13 +66,15 @@ type sizedChain struct {
 // A slice is one partition's events in one page group. It is the least that expires.
 type slice struct {
 	partition int32
+	shrinks   bool // a merge may yet make it much smaller
 	end       record.Offset
-	bytes     int64
+	bytes     int64 // as stored
+	plain     int64 // uncompressed
 }
 
 // NewSizes returns a Sizes.
 func NewSizes(cfg SizesConfig) *Sizes {
-	const entryBytes, sliceBytes = 256, 24
+	const entryBytes, sliceBytes = 256, 32
 	weigh := func(file []slice) int { return entryBytes + cap(file)*sliceBytes }
 	return &Sizes{SizesConfig: cfg, slices: loading.NewCache[string](sliceCacheBytes, weigh)}
 }
@@ -176,7 +180,7 @@ func (s *Sizes) readSlices(ctx context.Context, file *index.Node) ([]slice, erro
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file.Object, err)
 	}
-	return slicesOf(footer.Groups), nil
+	return markShrinking(slicesOf(footer.Groups), file.To-file.From > 1), nil
 }
 
 // slicesOf shares each page group's stored bytes among its partitions, by the size of their events.
@@ -190,19 +194,62 @@ func slicesOf(groups []tablefile.Group) (all []slice) {
 		}
 		stored := min(group.Length, plain)
 		for _, run := range group.Runs {
-			all = append(all, slice{run.Partition, run.End, plainBytes(run) * stored / plain})
+			all = append(all, slice{partition: run.Partition, end: run.End, bytes: plainBytes(run) * stored / plain, plain: plainBytes(run)})
 		}
 	}
 	return all
 }
 
+// markShrinking marks a file's slices unless a merge has made it, and made it large. The bytes of a
+// small file are mostly overhead for each column, which the next merge removes.
+func markShrinking(file []slice, merged bool) []slice {
+	var plain int64
+	for _, s := range file {
+		plain += s.plain
+	}
+	for i := range file {
+		file[i].shrinks = !merged || plain < spareEventBytes
+	}
+	return file
+}
+
+// A tally goes through one partition's slices, newest first.
+type tally struct {
+	bytes  int64 // what they take now
+	firm   int64 // what they will still take once merged
+	beyond int64 // the size of the events past the limit and its slack
+	excess int64 // what those below start take
+	start  record.Offset
+}
+
+// add keeps a slice until the limit is reached. If merges may bring the partition back
+// below the limit it keeps more, as far as the slack and spareEventBytes go.
+func (t *tally) add(s slice, limit int64) {
+	needed := t.bytes < limit
+	t.bytes += s.bytes
+	if t.bytes-limit > limit/slackShare {
+		over := t.bytes - limit - limit/slackShare
+		if over < s.bytes {
+			t.beyond += s.plain * over / s.bytes
+		} else {
+			t.beyond += s.plain
+		}
+	}
+	spared := t.firm < limit && t.beyond <= spareEventBytes
+	switch {
+	case !needed && !spared:
+		t.excess += s.bytes
+		t.start = max(t.start, s.end)
+	case s.shrinks:
+		t.firm += min(s.bytes, 1) // events that are alike merge to nearly nothing
+	default:
+		t.firm += s.bytes
+	}
+}
+
 // startsWithin returns the new start of each partition that is over the limit by more than the slack.
 // chain has each file's slices, oldest first. What a partition keeps is never less than the limit.
 func startsWithin(chain [][]slice, starts index.Offsets, limit int64) map[int32]record.Offset {
-	type tally struct {
-		kept, excess int64
-		start        record.Offset
-	}
 	tallies := map[int32]tally{}
 	for _, file := range slices.Backward(chain) {
 		for _, s := range slices.Backward(file) {
@@ -210,18 +257,14 @@ func startsWithin(chain [][]slice, starts index.Offsets, limit int64) map[int32]
 				continue
 			}
 			t := tallies[s.partition]
-			if t.kept < limit {
-				t.kept += s.bytes
-			} else {
-				t.excess += s.bytes
-				t.start = max(t.start, s.end)
-			}
+			t.add(s, limit)
 			tallies[s.partition] = t
 		}
 	}
 	raised := map[int32]record.Offset{}
 	for partition, t := range tallies {
-		if t.excess > limit/slackShare {
+		due := t.excess > limit/slackShare || t.beyond > spareEventBytes
+		if due && t.start > 0 {
 			raised[partition] = t.start
 		}
 	}

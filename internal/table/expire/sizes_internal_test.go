@@ -19,7 +19,7 @@ func TestAPartitionKeepsItsLimitAndLittleMore(t *testing.T) {
 		for partition := range int32(partitions) {
 			starts[partition] = record.Offset(rapid.IntRange(0, 3).Draw(t, "start"))
 			for i := range chain {
-				chain[i] = append(chain[i], slice{partition, record.Offset(i + 1), rapid.Int64Range(0, largestSlice).Draw(t, "bytes")})
+				chain[i] = append(chain[i], slice{partition: partition, end: record.Offset(i + 1), bytes: rapid.Int64Range(0, largestSlice).Draw(t, "bytes")})
 			}
 		}
 		bytesFrom := func(partition int32, start record.Offset) (sum int64) {
@@ -47,7 +47,7 @@ func TestAPartitionIsNotChargedForItsNeighbourOrForATinyFile(t *testing.T) {
 		{Length: 5000, Runs: []tablefile.Run{{Partition: 0, End: 100, Bytes: 300}, {Partition: 1, End: 1, Bytes: 8993}}},
 		{Length: 900, Runs: []tablefile.Run{{Partition: 2, End: 1, Bytes: 3}}},
 	})
-	if want := [3]slice{{0, 100, 500}, {1, 1, 4500}, {2, 1, 10}}; [3]slice(got) != want {
+	if want := [3]slice{{0, false, 100, 500, 1000}, {1, false, 1, 4500, 9000}, {2, false, 1, 10, 10}}; [3]slice(got) != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
