@@ -68,6 +68,8 @@ type conn struct {
 	muted  muter
 	queue  chan *request // from the reading goroutine to the writing one
 	window *semaphore.Weighted
+	// changingUsers is full while a request that may end the connection's own login is being answered. See watchLogin.
+	changingUsers chan struct{}
 	// unanswered counts the requests that are queued and have no reply yet.
 	unanswered atomic.Int32
 	order      orderGuard
@@ -123,6 +125,7 @@ type conn struct {
 	readable     permit
 	writerKeeps  int       // of held
 	offsetsAhead int       // see maxOffsetsAhead
+	lastPolled   time.Time // when its last Fetch had been read
 	ownTopics    time.Time // when it last made or deleted a topic: see conn_remade.go
 }
 
@@ -151,6 +154,7 @@ func newConn(s *Server, socket net.Conn, groups *groupLink) *conn {
 		window:   semaphore.NewWeighted(windowBytes),
 		who:      &caller{host: host, groups: groups},
 	}
+	c.changingUsers = make(chan struct{}, 1)
 	groups.client = &c.client
 	// A client that an avoided broker has dismissed may come straight back, without asking for metadata.
 	if !s.cfg.Router.Avoided() {

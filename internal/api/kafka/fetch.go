@@ -288,6 +288,9 @@ func (f *fetchCall) place(finder *topicFinder) {
 // would be idle for the length of a long poll. So it is made afterwards, and if
 // that means waiting, the batches are let go meanwhile and read again.
 func (c *conn) read(f *fetchCall, out *encoder) (err error) {
+	if !c.lastPolled.IsZero() {
+		f.limits.Away = time.Since(c.lastPolled)
+	}
 	c.poll(f)
 	size := f.foundBytes()
 	if size <= smallReplyBytes {
@@ -318,6 +321,7 @@ func (c *conn) poll(f *fetchCall) {
 	ctx := c.reading.Context
 	if ctx.Err() == nil {
 		c.server.cfg.Reader.Fetch(ctx, f.wants, f.limits)
+		c.lastPolled = time.Now()
 	}
 	if ctx.Err() != nil {
 		for i := range f.wants {

@@ -20,6 +20,8 @@ const (
 	// loadPatience is how long a fetch with nothing to show waits for its loads,
 	// even past its MaxWait. Tools take an empty answer for the end of the data.
 	loadPatience = 2 * time.Second
+	// longAway is the pause after which what one fetch began to load may be gone before the next.
+	longAway = claimLife - time.Second
 	// overCollection is how many times its reply a fetch may collect, to share that among
 	// its partitions. Beyond it each gets one batch, whatever its own limit.
 	overCollection = 4
@@ -79,6 +81,8 @@ type Limits struct {
 	MaxWait            time.Duration
 	// MarkAtOnce ends the wait for a consumer in a hole, once no event is on its way.
 	MarkAtOnce bool
+	// Away is how long ago the consumer's last fetch ended, or zero if this is its first.
+	Away time.Duration
 }
 
 // A place is a partition, with where its entries are.
@@ -98,6 +102,9 @@ func (p place) claimant() claimant { return claimant(p.lane)*lane.Slots + claima
 
 // Fetch fills wants, waiting until there are MinBytes, an error or MaxWait.
 // What a replay has been charged for (pace.go) is returned at once, and so is what cannot be set aside (aside.go).
+//
+// A partition that is still loading is usually left for the next fetch. A consumer that has been long away would
+// come too late for that every time, so its fetch waits up to loadPatience until each such partition has something.
 func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limits) {
 	began := time.Now()
 	f := r.newFetch(wants)
@@ -116,11 +123,16 @@ func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limit
 		// This comes before collect, so that a load which ends during it is not missed.
 		loaded := r.loaded.next()
 		f.collect()
+		enough := f.bytes >= max(limits.MinBytes, 1)
+		// Another pass could charge the replay's pace twice for the same bytes.
+		charged := f.paid > 0
 		wait := limits.MaxWait
-		if limits.MarkAtOnce && f.anyInHole() {
+		if enough || charged || limits.MarkAtOnce && f.anyInHole() {
 			wait = 0
 		}
-		if (f.loading || f.expecting) && f.bytes == 0 {
+		nothingYet := (f.loading || f.expecting) && f.bytes == 0 && !charged
+		wouldStarve := limits.Away >= longAway && f.bytes < f.mostBytes && f.anyEmptyAndLoading()
+		if nothingYet || wouldStarve {
 			wait = max(wait, loadPatience)
 		}
 		wait -= time.Since(began)
@@ -128,13 +140,10 @@ func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limit
 			wait = min(wait, time.Until(f.answerBy))
 		}
 
-		enough := f.bytes >= max(limits.MinBytes, 1)
 		// A fetch that asks for no minimum waits only for events that are on their way.
 		nothingComing := limits.MinBytes <= 0 && !f.loading && !f.expecting
 		expired := wait <= 0 || ctx.Err() != nil
-		// Another pass would charge the replay's pace twice for the same bytes.
-		charged := f.paid > 0
-		if enough || nothingComing || expired || charged || f.failed {
+		if nothingComing || expired || f.failed {
 			break
 		}
 		if !f.setAside() {
@@ -217,6 +226,7 @@ type cursor struct {
 	known       time.Time     // see walk.known
 	lookedAhead bool
 	replaying   bool
+	loading     bool // in the last collect
 }
 
 // A claim is a piece that this fetch took from a cache.
@@ -365,6 +375,7 @@ func (f *fetch) collectOne(i int) {
 	}
 	ready := c.follower.ready.Load()
 	aside := f.asideOf(i)
+	c.loading = false
 	switch {
 	case w.Offset < w.LogStartOffset || w.Offset > w.HighWatermark:
 		w.Err = ErrOutOfRange
@@ -386,8 +397,20 @@ func (f *fetch) collectOne(i int) {
 		}
 		c.from = walk.from
 		c.known = walk.known
+		c.loading = walk.loading
+		f.loading = f.loading || walk.loading
 		c.lookedAhead = c.lookedAhead || walk.aheadPieces > 1
 	}
+}
+
+// anyEmptyAndLoading reports whether a want has nothing, only because that is not in memory yet.
+func (f *fetch) anyEmptyAndLoading() bool {
+	for i := range f.wants {
+		if f.cursors[i].loading && len(f.wants[i].Batches) == 0 && f.asideOf(i) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // markHoles moves on each consumer that is in a hole, and gets no event beyond it.

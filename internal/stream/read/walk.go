@@ -44,6 +44,7 @@ type walk struct {
 	next    record.Offset // the first offset that no piece has covered
 	taken   int           // bytes
 	stopped bool          // nothing more can be returned
+	loading bool          // more could be, once it is in memory
 
 	aheadPieces, aheadBytes int
 	lookedAhead             bool // in an earlier walk
