@@ -15,13 +15,22 @@ type checkedReply struct {
 	refuse  func(error)
 	before  http.Header // as the handler found them
 
+	receipt bool // see Receipt
 	begun   bool
 	refused bool  // in place of the handler's reply
 	err     error // why nothing more is sent
 }
 
+// Receipt marks a reply that tells only what became of its request's own change. That must arrive
+// even if the right to the change has ended since. w is the one that the Router gave the handler.
+func Receipt(w http.ResponseWriter) {
+	if reply, isChecked := w.(*checkedReply); isChecked {
+		reply.receipt = true
+	}
+}
+
 func (w *checkedReply) check() error {
-	if w.err != nil {
+	if w.err != nil || w.receipt {
 		return w.err
 	}
 	w.err = w.warrant.Check()

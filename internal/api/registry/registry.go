@@ -125,19 +125,28 @@ func (h *handler) serve(op operation, changes bool) http.HandlerFunc {
 		r = r.WithContext(limit.For(ctx, limit.Client{User: gate.CallerOf(r).Session.User()}))
 		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
 		var body any
+		cameToCommit := false
 		err := h.refuseHeldUp(w, r)
 		if err == nil {
 			// An absence can also begin in the middle of a change.
-			veto := func(context.Context) error { return h.refuseHeldUp(w, r) }
+			veto := func(context.Context) error {
+				cameToCommit = true
+				return h.refuseHeldUp(w, r)
+			}
 			body, err = h.inTurn(op, r.WithContext(cluster.WithVeto(r.Context(), veto)))
 		}
 		if changes && (err == nil || saysDeleted(err)) {
 			err = cmp.Or(h.awaitTranscript(r), err)
 		}
 		status := http.StatusOK
+		mayBeMade := err == nil
 		if err != nil {
 			f := h.explain(r, err)
 			status, body = f.status(), f
+			mayBeMade = f.Code == codeTimeout
+		}
+		if changes && cameToCommit && mayBeMade {
+			gate.Receipt(w)
 		}
 		h.reply(w, status, body)
 	}

@@ -86,7 +86,10 @@ func change[T any](ctx context.Context, r *Registry, plan func(*Set) (T, edit, e
 			return result, nil
 		case errors.Is(err, catalog.ErrUnknown):
 			doubted = s
-		case !errors.Is(err, catalog.ErrConflict):
+		case errors.Is(err, catalog.ErrConflict):
+		case doubted != nil: // this try was not sent, but the one before may still arrive
+			return none, errors.Join(catalog.ErrUnknown, err)
+		default:
 			return none, err
 		}
 		_ = retry.Wait(ctx) // if ctx has ended, Latest says so
