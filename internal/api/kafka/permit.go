@@ -37,10 +37,10 @@ func (who *caller) onGroup(op access.Operation, name string) error {
 func (who *caller) onTopic(op access.Operation, name string) error { return who.to(op).check(name) }
 
 func (who *caller) toCreate(name string) error {
-	if who.onCluster(access.Create) == nil {
-		return nil
+	if !who.noted().AllowsEither(access.Create, access.Topic(name), access.Create, access.Cluster) {
+		return errTopicDenied
 	}
-	return who.onTopic(access.Create, name)
+	return nil
 }
 
 // toManage is for the requests about users and ACLs.

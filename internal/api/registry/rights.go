@@ -22,7 +22,8 @@ func guardOf(subject string) access.Resource {
 
 // mayRead holds for producers too, since a serializer looks its schema up.
 func mayRead(rights *access.Rights, subject string) bool {
-	return rights.Allows(access.Read, guardOf(subject)) || rights.Allows(access.Write, guardOf(subject))
+	guard := guardOf(subject)
+	return rights.AllowsEither(access.Read, guard, access.Write, guard)
 }
 
 var (

@@ -25,6 +25,28 @@ func (r *Rights) Super() bool { return r.super }
 
 // Allows reports whether some ACL allows op on a resource, and none denies it.
 func (r *Rights) Allows(op Operation, on Resource) bool {
+	return r.rely(use{op: op, kind: on.Kind, name: on.Name})
+}
+
+// AllowsEither is for what one of two rights is enough for. A Warrant then holds for as long as the user has any of them.
+func (r *Rights) AllowsEither(op Operation, on Resource, otherOp Operation, other Resource) bool {
+	return r.rely(use{op: op, kind: on.Kind, name: on.Name, or: &use{op: otherOp, kind: other.Kind, name: other.Name}})
+}
+
+// rely is has, and tells the Warrant of a "yes".
+func (r *Rights) rely(u use) bool {
+	allowed := r.has(u)
+	if allowed && !r.super && r.warrant != nil {
+		r.warrant.note(u)
+	}
+	return allowed
+}
+
+func (r *Rights) has(u use) bool {
+	return r.grants(u.op, Resource{u.kind, u.name}) || u.or != nil && r.has(*u.or)
+}
+
+func (r *Rights) grants(op Operation, on Resource) bool {
 	if r.super {
 		return true
 	}
@@ -36,9 +58,6 @@ func (r *Rights) Allows(op Operation, on Resource) bool {
 			}
 			allowed = true
 		}
-	}
-	if allowed && r.warrant != nil {
-		r.warrant.note(use{op, on.Kind, on.Name})
 	}
 	return allowed
 }

@@ -26,6 +26,7 @@ type use struct {
 	op   Operation
 	kind Kind
 	name string
+	or   *use // another that would do as well, or nil
 }
 
 // A RevokedError says that a request has lost a right on which it relied.
@@ -92,7 +93,7 @@ func (w *Warrant) Check() error {
 		w.sound = 0
 	}
 	for _, u := range w.used[w.sound:] {
-		if !now.Allows(u.op, Resource{u.kind, u.name}) {
+		if !now.has(u) {
 			return &RevokedError{u.kind}
 		}
 		w.sound++
