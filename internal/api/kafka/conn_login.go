@@ -169,10 +169,16 @@ func (c *conn) answerStranger(ctx context.Context, talk *sasl, frame []byte) (er
 	return err
 }
 
-// watchLogin closes the connection as soon as its login is no longer good.
+// watchLogin closes the connection as soon as its login is no longer good. If the connection may have
+// ended the login itself, it first gets a moment to say so. No other request is carried out meanwhile: see begin.
 func (c *conn) watchLogin() {
 	if err := c.login.Wait(c.writing, nil); c.writing.Err() == nil {
 		c.report(loginOver(err))
+		select {
+		case c.changingUsers <- struct{}{}:
+			<-c.changingUsers
+		case <-time.After(durableGrace):
+		}
 		c.abort()
 	}
 }

@@ -73,6 +73,13 @@ func receive[T any](c *conn, from <-chan T) (value T, ok bool) {
 }
 
 func (c *conn) reply(r *request) {
+	if r.api.key == kmsg.AlterUserSCRAMCredentials {
+		c.changingUsers <- struct{}{}
+		defer func() {
+			c.flush()
+			<-c.changingUsers
+		}()
+	}
 	if c.out == nil {
 		c.out = encoders.Get().(*encoder)
 	}

@@ -4,7 +4,7 @@ package kafka
 //
 //   - Each user's changes are made all or none, as in Kafka.
 //   - Unlike in Kafka, a connection ends when the credential that it used is
-//     changed. So a user who changes their own password may not see the reply.
+//     changed. So the caller's own are changed last, and the reply goes out first (watchLogin).
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/limit"
 )
 
 var errTwice = refusal{kerr.DuplicateResource, "the request changes a credential twice"}
@@ -83,6 +84,11 @@ func (s *Server) alterUsers(ctx context.Context, who *caller, req *kmsg.AlterUse
 		if c.set = append(c.set, credential); err != nil {
 			c.err = cmp.Or[error](c.err, refusal{kerr.UnacceptableCredential, err.Error()})
 		}
+	}
+	// Nothing more can be done in the caller's name once its own credentials have changed.
+	self := limit.ClientOf(ctx).User
+	if i := slices.Index(names, self); i >= 0 {
+		names = append(slices.Delete(names, i, i+1), self)
 	}
 	resp := new(kmsg.AlterUserSCRAMCredentialsResponse)
 	for _, name := range names {
