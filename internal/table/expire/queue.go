@@ -43,6 +43,7 @@ type group struct {
 	user    string
 	starts  map[int32]record.Offset
 	written chan struct{}
+	calls   int // that have joined, and have not given up
 }
 
 // NewQueue returns a Queue that writes through deleter.
@@ -59,6 +60,7 @@ func (q *Queue) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32
 		q.leave(id, l)
 		return nil
 	case <-ctx.Done():
+		q.giveUp(l, g)
 		q.leave(id, l)
 		return ctx.Err()
 	}
@@ -94,8 +96,19 @@ func (q *Queue) join(id topic.ID, user string, starts map[int32]record.Offset) (
 	for partition, start := range starts {
 		g.starts[partition] = max(g.starts[partition], start)
 	}
+	g.calls++
 	l.users++
 	return l, g
+}
+
+// giveUp drops a group that nobody is left to write. Its user's next call would write it, however much later.
+func (q *Queue) giveUp(l *line, g *group) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	g.calls--
+	if g.calls == 0 && l.open[g.user] == g {
+		delete(l.open, g.user)
+	}
 }
 
 func (q *Queue) leave(id topic.ID, l *line) {

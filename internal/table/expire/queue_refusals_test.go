@@ -83,3 +83,33 @@ func TestAVetoedDeleteRecordsDoesNotRideOnAnotherUsers(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAbandonedDeleteRecordsDoesNotRideOnALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := tabletest.New(t, time.Hour)
+		orders := w.Create("orders", 3)
+		w.Produce(orders)
+		queue, release := heldQueue(t, w)
+		ann := limit.For(t.Context(), limit.Client{User: "ann"})
+		bob := limit.For(t.Context(), limit.Client{User: "bob"})
+		abandoned, abandon := context.WithCancel(bob)
+		abandon()
+
+		// The first call keeps the line busy, and the second is over before the third begins.
+		var calls sync.WaitGroup
+		var errs [3]error
+		for i, ctx := range []context.Context{ann, abandoned, bob} {
+			calls.Go(func() { errs[i] = queue.DeleteRecords(ctx, orders.ID, map[int32]record.Offset{int32(i): 1}) })
+			synctest.Wait()
+		}
+		release()
+		calls.Wait()
+
+		deleter := expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: index.NewReader(w.Store, 1<<20)}
+		starts, err := deleter.DeleteRecords(t.Context(), orders.ID, nil)
+		w.Must(err)
+		if errs != [3]error{nil, context.Canceled, nil} || starts.At(0) != 1 || starts.At(1) != 0 || starts.At(2) != 1 {
+			t.Errorf("the calls returned %v, and the starts are %v", errs, starts)
+		}
+	})
+}
