@@ -4,10 +4,12 @@ package kafka
 //
 //   - A topic's table goes with it.
 //   - As in Kafka, an entry is refused if it is repeated, or has both a name and an id.
+//     A topic that one entry names and another gives the id of counts as repeated.
 //   - The request's timeout bears only on the wait for the transcript: see awaitDurable.
 
 import (
 	"context"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -26,6 +28,7 @@ func (s *Server) deleteTopics(ctx context.Context, who *caller, req *kmsg.Delete
 	for _, asked := range req.Topics {
 		refs = append(refs, topicRef{name: orEmpty(asked.Topic), id: asked.TopicID, byID: asked.Topic == nil})
 	}
+	s.unifyRefs(ctx, who, refs)
 	times := tally(refs, func(ref topicRef) topicRef { return ref })
 
 	resp := kmsg.NewPtrDeleteTopicsResponse()
@@ -50,6 +53,24 @@ func (s *Server) deleteTopics(ctx context.Context, who *caller, req *kmsg.Delete
 		resp.Topics = append(resp.Topics, answer)
 	}
 	return resp
+}
+
+// unifyRefs replaces the id of each topic that refs also has by name, with that name.
+// It leaves those that the caller may not delete, so as not to tell which id a name has.
+func (s *Server) unifyRefs(ctx context.Context, who *caller, refs []topicRef) {
+	hasIDs := slices.ContainsFunc(refs, func(ref topicRef) bool { return ref.byID })
+	hasNames := slices.ContainsFunc(refs, func(ref topicRef) bool { return !ref.byID })
+	if !hasIDs || !hasNames {
+		return
+	}
+	times := tally(refs, func(ref topicRef) topicRef { return ref })
+	finder := s.topicFinder(ctx, who.to(access.Delete))
+	finder.syncWithin(changeLimit)
+	for i, ref := range refs {
+		if t, err := finder.lookUp(ref, 0); err == nil && ref.byID && times[topicRef{name: t.Name}] > 0 {
+			refs[i] = topicRef{name: t.Name}
+		}
+	}
 }
 
 // change calls do with the topic that ref names now. An older view could give
