@@ -184,6 +184,9 @@ func (c *comparison) branchFor(union, writer *Type) *Type {
 		index = map[string][]*Type{}
 		for _, branch := range union.branches {
 			branch = branch.resolved()
+			if !c.spend(branch.name, branch.aliases...) {
+				return nil // CanRead says why
+			}
 			for _, name := range append([]string{branch.name}, branch.aliases...) {
 				k := key(branch.kind, branch.size, name)
 				index[k] = append(index[k], branch)

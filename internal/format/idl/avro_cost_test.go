@@ -49,3 +49,23 @@ func FuzzComparingCyclicAvroSchemasTakesBoundedWork(f *testing.F) {
 		}
 	})
 }
+
+func TestAliasesInManyUnionsTakeBoundedWork(t *testing.T) {
+	writer := `{"type":"record","name":"R","fields":[` + series(1500, `{"name":"f%[1]d","type":"null"}`, ",") + `]}`
+	aliased := `{"type":"record","name":"B","aliases":[` + series(10_000, `"a%[1]d"`, ",") + `],"fields":[]}`
+	reader := `{"type":"record","name":"R","fields":[{"name":"b","default":null,"type":["null",` + aliased + `]},` +
+		series(1500, `{"name":"f%[1]d","type":["null","B"]}`, ",") + `]}`
+	var types []*avroschema.Type
+	for _, text := range []string{reader, writer} {
+		schema, err := Parse(shred.Avro, text, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		types = append(types, schema.parsed.(*avroschema.Type))
+	}
+	withinMemory(t, "the comparison", func() {
+		if err := types[0].CanRead(types[1]); err != nil && !strings.Contains(err.Error(), "too intricate") {
+			t.Error(err)
+		}
+	})
+}
