@@ -9,8 +9,10 @@ A run writes about 8.6 GB of test binaries, 9 GB of Go's cache and 4 GB of tools
 A failed job's report also has the text around its first panic or failure, since a dump of goroutines had pushed the cause of a hang out of the part that was printed.
 
 Builds now run at a lower priority than the tests that have begun. The queue counts each test's cores, but a build took all of them beside it.
+It also leaves out the cores that a virtual machine's host takes. In one run that was half of them, with other work beside, and two tests failed: Trino's first query most likely outlasted its keys of 20 s,
+and a replay did not come back from its spare, after a broker had lost its lease. Neither cause was proved. No test's limits changed, and on a machine that gets its cores the queue is as before.
 
-**Not taken.** A longer timeout for tests that only compute, and fewer tests at once on a crowded machine. Both would hide what they work around.
+**Not taken.** A longer timeout for tests that only compute, and fewer tests at once whenever the machine is busy. Both would hide what they work around.
 
 **Cost.** A second run links its test binaries again, as it did before. A full run refuses to start with under 22 GB free.
 

@@ -161,6 +161,10 @@ func planPass(ctx context.Context, pl planner, p pass, packages []testPackage, t
 func work(ctx context.Context, q *queue, stages <-chan stage, logs string, rep *report) {
 	results := make(chan result)
 	used := map[string]bool{} // the binaries of jobs that have ended
+	allCores := q.cores
+	var steal stealGauge
+	samples := time.NewTicker(sampleEvery)
+	defer samples.Stop()
 	for stages != nil || !q.empty() {
 		if ctx.Err() != nil {
 			q.waiting = nil
@@ -175,6 +179,10 @@ func work(ctx context.Context, q *queue, stages <-chan stage, logs string, rep *
 			return
 		}
 		select {
+		case <-samples.C:
+			// The costs are in cores that really run.
+			steal.sample()
+			q.cores = allCores * (1 - steal.share)
 		case r := <-results:
 			q.done(r.job)
 			used[r.job.binary] = true
