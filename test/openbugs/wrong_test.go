@@ -85,3 +85,7 @@ func TestKeywordsBesideARefDoNotCountInDraft7(t *testing.T) {
 func TestDuckDBWithASlowClockReadsTheNewestSnapshot(t *testing.T) {
 	play(t, "core/duckdb-with-a-slow-clock")
 }
+
+func TestAKafkaJSRewindOutlastsAPauseOfTheCatalog(t *testing.T) {
+	play(t, "clients/kafkajs-rewind-in-a-catalog-pause", "--monitor")
+}
