@@ -9,7 +9,9 @@ And `tarn check --catalog … --s3-endpoint …` audited the cluster of a plain 
 
 **Fix.** All follow the first rule. A flag that stands in place of `--cluster` is tagged, and is emptied after parsing if only a variable set it. `check` finds its cluster as `repair` does.
 
-**Not done.** `repair` refuses a tie, such as two variables. The everyday commands still let the address win there, since their help says so, and scripts may rely on it.
+Independent testing of the fix then found that `--bootstrap "$UNSET"` fell back on the environment. An empty address or `--cluster` is now refused.
+
+**Not done.** `tarn check --bootstrap` still takes the catalog and the store from their flags or variables, as its help says, and does not ask whether all are one cluster. `repair` refuses a tie, such as two variables. The everyday commands still let the address win there, since their help says so, and scripts may rely on it.
 
 **Cost.** A plain `tarn check` no longer goes to the default cluster while `TARN_CATALOG` or the store's variables are set. It asks for `--cluster` or `--bootstrap`.
 

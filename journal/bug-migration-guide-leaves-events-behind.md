@@ -14,6 +14,12 @@ A group is done if it has an offset on Tarn wherever it has one on Kafka, and no
 Copying all defaults failed: Kafka 4.4 has a setting that Tarn does not know, so MirrorMaker could create no topic, and each was made on first use, with seven days again. The guide now names the settings to copy.
 Even so, MirrorMaker did not copy the one from the broker's file. So the comparison stops the switch until the reader has set it.
 
+**What the first comparison got wrong.** Independent testing of the fix made it say "complete" in three ways.
+
+- A group was rewound on Kafka during the copy. MirrorMaker never lowers an offset, so it would have skipped 130 events. Where a group has fewer offsets left on Tarn, its events on Kafka are now counted.
+- Tarn's copy had expired, or was deleted and made again, and only the end was compared. Now Tarn must reach back as far as Kafka's oldest unexpired event.
+- The login had no right on groups, and Kafka listed none, with no error. The comparison now asks for Describe on the cluster.
+
 **Options that were only argued.**
 
 | Option | Why not |
@@ -23,6 +29,6 @@ Even so, MirrorMaker did not copy the one from the broker's file. So the compari
 | Read both clusters whole | It takes as long as the copy, with the producers stopped |
 | Accept both names | One of them would mean the other topic's table in SQL |
 
-**Cost.** One more command, with three small fetches for each partition. It cannot log in to the old cluster with Kerberos, OAuth or a client certificate. For a group that had not finished, it trusts MirrorMaker not to translate too far.
+**Cost.** One more command, with five small fetches for each partition, and a count of its events where offsets and timestamps cannot tell. It cannot log in to the old cluster with Kerberos, OAuth or a client certificate. It cannot know of topics that its login may not see.
 
 **Test.** `TestTheGuideSaysToSwitchOnlyOnceEverythingIsOnTarn`, in `test/estate`, takes its settings and its command from the guide.

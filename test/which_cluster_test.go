@@ -33,6 +33,12 @@ func TestEverydayCommandsGoToTheClusterOnTheirCommandLine(t *testing.T) {
 		t.Errorf("listing the nodes gave %v: %s", err, said)
 	}
 
+	for _, flag := range []string{"--bootstrap", "--cluster"} {
+		if said, _ := inShell(nil, "topic", "list", flag, ""); !strings.Contains(said, "is empty") {
+			t.Errorf("an empty %s, as from an unset variable, gave: %s", flag, said)
+		}
+	}
+
 	s3 := named.Info().S3
 	keys := []string{"TARN_S3_ACCESS_KEY=" + s3.AccessKey, "TARN_S3_SECRET_KEY=" + s3.SecretKey}
 	check := []string{"check", "--s3-endpoint", s3.Endpoints[0], "--s3-bucket", s3.Bucket, "--catalog"}
@@ -49,5 +55,28 @@ func TestEverydayCommandsGoToTheClusterOnTheirCommandLine(t *testing.T) {
 	harness.NeedSQL(t)
 	if said, err := inShell(addresses, "sql", "--cluster", named.Dir, "SELECT count(*) FROM only_here"); err != nil {
 		t.Errorf("a query gave %v: %s", err, said)
+	}
+}
+
+// A second Tarn stands in for the old cluster. Like Kafka, it leaves out in silence the groups that a user may not see.
+func TestEverydayCommandsCallNoMoveCompleteForAUserWhoMayMissGroups(t *testing.T) {
+	t.Parallel()
+	old := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none", Secure: true})
+	password := old.AddUser("mirror").Password
+	complains := func() bool {
+		command := old.Command("compare", "--old", old.Info().Kafka[0], "--old-ca", old.Info().Security.CA, "--old-user", "mirror", "--old-mechanism", "PLAIN")
+		command.Env = append(command.Env, "TARN_OLD_PASSWORD="+password)
+		said, _ := command.CombinedOutput() // it fails anyway, since nothing has been copied
+		if !strings.Contains(string(said), "not complete") {
+			t.Fatalf("it said: %s", said)
+		}
+		return strings.Contains(string(said), "Describe on the old cluster")
+	}
+	if !complains() {
+		t.Error("nothing was said of the missing right")
+	}
+	old.Run("acl", "allow", "mirror", "describe", "--the-cluster")
+	if complains() {
+		t.Error("the right was granted, and is still asked for")
 	}
 }

@@ -85,15 +85,15 @@ func main() {
 	command.Run(parsed, flags.LogFlags)
 }
 
-// refuseEmpty checks the flags and arguments that are tagged "narrows". An empty value, as from an
-// unset shell variable, would pass for none, and the command would act on everything.
+// refuseEmpty checks the flags and arguments that are tagged "narrows" or "address". An empty value, as from an
+// unset shell variable, would pass for none, and the command would act on everything, or on another cluster.
 func refuseEmpty(parsed *kong.Context) error {
 	for _, given := range parsed.Path {
 		value := given.Positional
 		if given.Flag != nil {
 			value = given.Flag.Value
 		}
-		if value != nil && value.Tag.Has("narrows") && value.Target.Len() == 0 {
+		if value != nil && (value.Tag.Has("narrows") || value.Tag.Has("address")) && value.Target.Len() == 0 {
 			return fmt.Errorf("the value of %s is empty", value.ShortSummary())
 		}
 	}

@@ -87,6 +87,10 @@ func TestTheGuideSaysToSwitchOnlyOnceEverythingIsOnTarn(t *testing.T) {
 	m := newMove(t)
 	m.create("orders", 1)
 	m.create("refunds", 2)
+	m.create("scans", 1)
+	for _, value := range []string{"picked up", "sorted", "delivered"} {
+		m.put("scans", 0, []byte(value))
+	}
 	m.put("orders", 0, []byte("first"))
 	m.put("refunds", 0, []byte("kept"))
 	m.put("refunds", 1, []byte("expired"))
@@ -133,6 +137,16 @@ func TestTheGuideSaysToSwitchOnlyOnceEverythingIsOnTarn(t *testing.T) {
 		"topic orders, partition 1: the events from offset 1", "topic order_events is not on Tarn", "topic order-events has retention.ms=-1",
 		"topic refunds has 3 partitions, and 2 on Tarn", "group audit would read at least 1 events of topic returns")
 	m.awaitComplete("--ignore", "order.*|refunds", "--accept-repeats")
+
+	// MirrorMaker never takes a group back, and never copies again what Tarn has removed.
+	onlyScans := []string{"--ignore", "order.*|refunds|returns"}
+	m.awaitComplete(onlyScans...)
+	for admin, at := range map[*kadm.Client]int64{m.old: 1, m.new: 2} {
+		harness.Must(t, admin.CommitAllOffsets(patiently(t), "rewound", kadm.OffsetsList{{Topic: "scans", At: at, LeaderEpoch: -1}}.Offsets()))
+	}
+	_, err = m.new.DeleteRecords(patiently(t), kadm.OffsetsList{{Topic: "scans", At: 1}}.Offsets())
+	harness.Must(t, err)
+	m.wantIncomplete(onlyScans, "group rewound is further on Tarn", "topic scans, partition 0 lacks its oldest events")
 
 	m.tarn.Run("topic", "delete", "returns")
 	m.tarn.CreateTopic("returns", 1, "retention.ms=-1")

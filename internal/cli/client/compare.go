@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -42,6 +43,7 @@ func (m Move) ignores(name string) bool { return m.Ignore != nil && m.Ignore.Mat
 type comparison struct {
 	Move
 	old, tarn *side
+	groups    int // on the old cluster
 
 	mu          sync.Mutex
 	differences []string
@@ -72,7 +74,7 @@ func (b Brokers) Compare(ctx context.Context, out io.Writer, move Move) error {
 
 	c := &comparison{Move: move}
 	// The old cluster comes first, so that whatever has been copied by then is seen on Tarn.
-	c.old, err = survey(ctx, old, func(topic string) bool { return !strings.HasPrefix(topic, "__") && !move.ignores(topic) })
+	c.old, err = survey(ctx, old, c.isCopied)
 	if err != nil {
 		return fmt.Errorf("the old cluster: %w", err)
 	}
@@ -80,12 +82,22 @@ func (b Brokers) Compare(ctx context.Context, out io.Writer, move Move) error {
 	if err != nil {
 		return err
 	}
-	for _, step := range []func(context.Context) error{c.compareTopics, c.compareSettings, c.compareGroups} {
-		if err := step(ctx); err != nil {
-			return err
-		}
+	c.compareSettings()
+	if err := errors.Join(c.compareTopics(ctx), c.compareGroups(ctx)); err != nil {
+		return err
 	}
 	return c.report(out)
+}
+
+func (c *comparison) isCopied(topic string) bool {
+	if c.ignores(topic) {
+		return false
+	}
+	if strings.HasPrefix(topic, "__") {
+		c.note("topic %s stays behind, since MirrorMaker takes such a name for an internal one", topic)
+		return false
+	}
+	return true
 }
 
 func (c *comparison) report(out io.Writer) error {
@@ -97,7 +109,7 @@ func (c *comparison) report(out io.Writer) error {
 	if len(c.differences) > 0 {
 		return fmt.Errorf("the copy is not complete, so do not switch; differences: %d", len(c.differences))
 	}
-	_, err := fmt.Fprintf(out, "the copy is complete, in all %d topics that this user sees on the old cluster\n", len(c.old.topics))
+	_, err := fmt.Fprintf(out, "the copy is complete, for the %d topics and %d groups that this user sees on the old cluster\n", len(c.old.topics), c.groups)
 	return err
 }
 
@@ -153,15 +165,22 @@ func (c *comparison) compareTopics(ctx context.Context) error {
 		case len(copied.Partitions) != len(topic.Partitions):
 			c.differ("topic %s has %d partitions, and %d on Tarn", name, len(topic.Partitions), len(copied.Partitions))
 		default:
+			due, err := c.old.unexpired(ctx, name)
+			if err != nil {
+				return errors.Join(all.Wait(), err)
+			}
 			for partition := range topic.Partitions {
-				all.Go(func() error { return c.comparePartition(ctx, place{name, partition}, lastCopied) })
+				all.Go(func() error {
+					return c.comparePartition(ctx, place{name, partition}, due[partition].Offset, lastCopied)
+				})
 			}
 		}
 	}
 	return all.Wait()
 }
 
-func (c *comparison) comparePartition(ctx context.Context, p place, lastCopied map[place]int64) error {
+// comparePartition looks at both ends of a partition, whose events from the offset due on must be on Tarn.
+func (c *comparison) comparePartition(ctx context.Context, p place, due int64, lastCopied map[place]int64) error {
 	last, found := lastCopied[p]
 	if !found {
 		last = -1
@@ -180,30 +199,45 @@ func (c *comparison) comparePartition(ctx context.Context, p place, lastCopied m
 
 	// MirrorMaker's progress outlives a topic that is deleted on either side, so look at the last event too.
 	original, err := c.old.first(ctx, p, last)
-	if original == nil {
+	if original == nil || last < due {
 		return err // it has expired
 	}
 	copied, err := c.tarn.first(ctx, p, c.tarn.end(p)-1)
-	expired := copied == nil && c.tarn.end(p) > 0
-	same := copied != nil && bytes.Equal(copied.Key, original.Key) && bytes.Equal(copied.Value, original.Value)
-	if !same && !expired {
+	if !sameEvent(copied, original) {
 		c.differ("%v does not end with the same event on Tarn", p)
+		return err
+	}
+	return c.compareStart(ctx, p, due)
+}
+
+func sameEvent(a, b *kgo.Record) bool {
+	return a != nil && b != nil && bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value)
+}
+
+// compareStart finds events that were copied, and that Tarn has since removed.
+func (c *comparison) compareStart(ctx context.Context, p place, due int64) error {
+	original, oldErr := c.old.first(ctx, p, due)
+	copied, err := c.tarn.first(ctx, p, 0)
+	if original == nil || copied == nil {
+		return errors.Join(oldErr, err)
+	}
+	// This spares counting the events of a large topic that has transactions.
+	isSame := sameEvent(copied, original) && copied.Timestamp.Equal(original.Timestamp)
+	isOlder := original.Offset > 0 && copied.Timestamp.Before(original.Timestamp)
+	if isSame && c.tarn.start(p) == 0 || isOlder {
+		return nil
+	}
+	lacks, err := c.old.hasMore(ctx, p, due, c.tarn.end(p)-c.tarn.start(p))
+	if lacks {
+		c.differ("%v lacks its oldest events on Tarn, where they have expired or were deleted; copy it again", p)
 	}
 	return err
 }
 
 // compareSettings finds the topics that would lose events sooner on Tarn. MirrorMaker makes one with defaults if a setting is refused.
-func (c *comparison) compareSettings(ctx context.Context) error {
-	had, err := c.old.settings(ctx)
-	if err != nil {
-		return fmt.Errorf("the old cluster: %w", err)
-	}
-	has, err := c.tarn.settings(ctx)
-	if err != nil {
-		return err
-	}
-	for topic, old := range had {
-		copied, found := has[topic]
+func (c *comparison) compareSettings() {
+	for topic, old := range c.old.settings {
+		copied, found := c.tarn.settings[topic]
 		if !found {
 			continue
 		}
@@ -213,7 +247,6 @@ func (c *comparison) compareSettings(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
 }
 
 // keepsLess reports whether a setting's value removes events that an old value keeps.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -17,6 +18,10 @@ func (c *comparison) compareGroups(ctx context.Context) error {
 	groups, err := c.old.admin.ListGroups(ctx)
 	if err != nil {
 		return fmt.Errorf("the old cluster's groups: %w", err)
+	}
+	c.groups = len(groups)
+	if c.mayMissGroups(ctx) {
+		c.differ("this user needs Describe on the old cluster, which otherwise leaves groups out of its list")
 	}
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(comparedAtOnce)
@@ -37,6 +42,14 @@ func (c *comparison) compareGroups(ctx context.Context) error {
 		})
 	}
 	return all.Wait()
+}
+
+// mayMissGroups reports whether the old cluster says that this user may not describe it. Before Kafka 2.8 it cannot be asked.
+func (c *comparison) mayMissGroups(ctx context.Context) bool {
+	req := kmsg.NewPtrDescribeClusterRequest()
+	req.IncludeClusterAuthorizedOperations = true
+	resp, err := req.RequestWith(ctx, c.old.client)
+	return err == nil && resp.ClusterAuthorizedOperations&(1<<kmsg.ACLOperationDescribe) == 0
 }
 
 func (c *comparison) compareGroup(ctx context.Context, group string) error {
@@ -86,11 +99,13 @@ func (c *comparison) comparePosition(ctx context.Context, group string, p place,
 	if c.AcceptRepeats {
 		tell = c.note
 	}
-	switch left := c.tarn.end(p) - max(at, c.tarn.start(p)); {
+	left := c.tarn.end(p) - max(at, c.tarn.start(p))
+	skips, err := c.old.hasMore(ctx, p, oldAt, left)
+	switch {
 	case left > mostLeft:
 		tell("group %s would read at least %d events of %v again; --accept-repeats allows that", group, left-mostLeft, p)
-	case left < 0, left == 0 && unread != nil:
+	case skips:
 		c.differ("group %s is further on Tarn in %v, and would skip events", group, p)
 	}
-	return nil
+	return err
 }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -31,6 +34,7 @@ type side struct {
 	admin        *kadm.Client
 	topics       kadm.TopicDetails
 	starts, ends kadm.ListedOffsets
+	settings     map[string]map[string]string // by topic and name
 }
 
 // survey finds the topics that are wanted, and where their partitions start and end.
@@ -48,10 +52,11 @@ func survey(ctx context.Context, client *kgo.Client, wanted func(topic string) b
 	if len(s.topics) == 0 {
 		return s, nil // asking about no topics would ask about all
 	}
-	var startsErr, endsErr error
+	var startsErr, endsErr, settingsErr error
+	s.settings, settingsErr = s.readSettings(ctx)
 	s.starts, startsErr = s.admin.ListStartOffsets(ctx, s.topics.Names()...)
 	s.ends, endsErr = s.admin.ListEndOffsets(ctx, s.topics.Names()...)
-	return s, errors.Join(s.topics.Error(), startsErr, endsErr, s.starts.Error(), s.ends.Error())
+	return s, errors.Join(s.topics.Error(), settingsErr, startsErr, endsErr, s.starts.Error(), s.ends.Error())
 }
 
 func (s *side) has(p place) bool {
@@ -92,6 +97,18 @@ func (s *side) first(ctx context.Context, p place, from int64) (found *kgo.Recor
 	return found, err
 }
 
+// hasMore reports whether a partition has over so many events from an offset on. It reads them only if the offsets cannot tell.
+func (s *side) hasMore(ctx context.Context, p place, from, count int64) (bool, error) {
+	if s.end(p)-max(from, s.start(p)) <= count {
+		return false, nil
+	}
+	err := s.scan(ctx, p, from, func(*kgo.Record) bool {
+		count--
+		return count >= 0
+	})
+	return count < 0, err
+}
+
 // fetch returns some committed events, and the offset to go on from. A consumer would not tell that offset.
 func (s *side) fetch(ctx context.Context, p place, from int64) ([]*kgo.Record, int64, error) {
 	topic := s.topics[p.topic]
@@ -118,8 +135,18 @@ func (s *side) fetch(ctx context.Context, p place, from int64) ([]*kgo.Record, i
 	return fetched.Records, next, fetched.Err
 }
 
-// settings returns the value of each setting of each topic.
-func (s *side) settings(ctx context.Context) (map[string]map[string]string, error) {
+// unexpired returns where a topic's partitions would start if its retention were exact. Kafka keeps events until their whole segment has expired.
+func (s *side) unexpired(ctx context.Context, topic string) (map[int32]kadm.ListedOffset, error) {
+	retentionMs, err := strconv.ParseInt(s.settings[topic]["retention.ms"], 10, 64)
+	expires := err == nil && retentionMs >= 0 && strings.Contains(s.settings[topic]["cleanup.policy"], "delete")
+	if !expires {
+		return s.starts[topic], nil
+	}
+	found, err := s.admin.ListOffsetsAfterMilli(ctx, max(0, time.Now().UnixMilli()-retentionMs), topic)
+	return found[topic], errors.Join(err, found.Error())
+}
+
+func (s *side) readSettings(ctx context.Context) (map[string]map[string]string, error) {
 	described, err := s.admin.DescribeTopicConfigs(ctx, s.topics.Names()...)
 	if err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ func Run(parsed *kong.Context, logs LogFlags) {
 
 // ClusterFile says which cluster a command works with.
 type ClusterFile struct {
-	Cluster string `placeholder:"FILE" help:"The cluster.json of a cluster, or its folder. Default: the cluster that a plain 'tarn up' started."`
+	Cluster string `narrows:"" placeholder:"FILE" help:"The cluster.json of a cluster, or its folder. Default: the cluster that a plain 'tarn up' started."`
 }
 
 // ClusterFlags are for a client command, which may have to log in.
