@@ -11,6 +11,7 @@ A failed job's report also has the text around its first panic or failure, since
 Builds now run at a lower priority than the tests that have begun. The queue counts each test's cores, but a build took all of them beside it.
 It also leaves out the cores that a virtual machine's host takes. In one run that was half of them, with other work beside, and two tests failed: Trino's first query most likely outlasted its keys of 20 s,
 and a replay did not come back from its spare, after a broker had lost its lease. Neither cause was proved. No test's limits changed, and on a machine that gets its cores the queue is as before.
+In that run three tests that only compute got a tenth of a core, and were taken for stuck after 20 minutes. Such a test now gives way for only its first ten.
 
 **Not taken.** A longer timeout for tests that only compute, and fewer tests at once whenever the machine is busy. Both would hide what they work around.
 

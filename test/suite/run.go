@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// givesWayFor is half of a job's time. One that gave way to the end could be starved, and then be taken for stuck.
+const givesWayFor = 10 * time.Minute
+
 // A result is how a job ended.
 type result struct {
 	job     *job
@@ -41,7 +44,13 @@ func runJob(ctx context.Context, j *job, logs string) result {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 
 	began := time.Now()
-	r.err = cmd.Run()
+	r.err = cmd.Start()
+	if r.err == nil {
+		// Only root may raise a priority. For others the job goes on giving way.
+		promotion := time.AfterFunc(givesWayFor, func() { _ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, 0) })
+		r.err = cmd.Wait()
+		promotion.Stop()
+	}
 	r.cost.seconds = time.Since(began).Seconds()
 	if cmd.ProcessState != nil {
 		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // usually nothing is left
