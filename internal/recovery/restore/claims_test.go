@@ -91,7 +91,18 @@ func TestNoClaimIsAdoptedWhoseSegmentTheOldSweepCanStillDelete(t *testing.T) {
 	w.wantAllBack(before)
 }
 
+// anchored returns the furthest position in a band that an image's anchor has.
+func (w *world) anchored(band lane.Band) (furthest lane.Position) {
+	for _, object := range w.Store.Objects(backup.Folder) {
+		if im := must(backup.Decode(must(w.Store.Get(w.ctx, object.Name, objstore.Whole)))); im.Anchor != nil {
+			furthest = max(furthest, im.Anchor.Heads[band].Position)
+		}
+	}
+	return furthest
+}
+
 // Only the newest checkpoint and table tell of the trimmed entries, and the bucket gets neither.
+// A restore also finds them in their claims while those last, so it alone would not show the fault.
 func TestNoImageOfEntriesPassesThoseThatWereTrimmedBeforeTheKeysAreRecorded(t *testing.T) {
 	w := newWorld(t)
 	for range 3 {
@@ -101,7 +112,7 @@ func TestNoImageOfEntriesPassesThoseThatWereTrimmedBeforeTheKeysAreRecorded(t *t
 		w.Checkpoint(0)
 	}
 	w.Pass(2)
-	before := w.consume()
+	before, anchored := w.consume(), w.anchored(0)
 
 	store := objstore.NewFaulty(w.Store, 1)
 	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
@@ -112,6 +123,9 @@ func TestNoImageOfEntriesPassesThoseThatWereTrimmedBeforeTheKeysAreRecorded(t *t
 	})
 	if err := backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: store, Cluster: w.Cluster, Logger: quiet}).Record(w.ctx); err == nil {
 		t.Fatal("the keys are recorded")
+	}
+	if now := w.anchored(0); now != anchored {
+		t.Errorf("an anchor went from position %d to %d, past trimmed entries", anchored, now)
 	}
 	w.restore()
 	w.wantAllBack(before)
