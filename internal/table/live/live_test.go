@@ -59,10 +59,10 @@ func (b *broker) sweep() {
 	b.Must(errors.Join(b.sweeper.SweepLog(b.t.Context()), b.sweeper.SweepTables(b.t.Context())))
 }
 
-// onSegmentGet calls fn before each read of a segment, but not for the probes for its other copies.
+// onSegmentGet calls fn before each read of a segment.
 func (b *broker) onSegmentGet(fn func(name string)) {
 	b.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-		if call.Op == objstore.OpGet && strings.HasPrefix(call.Name, segment.Folder) && call.Range.Length > 1 {
+		if call.Op == objstore.OpGet && strings.HasPrefix(call.Name, segment.Folder) {
 			fn(call.Name)
 		}
 		return do()
@@ -189,8 +189,16 @@ func TestLoadsShareABuildOnlyIfItBeganAfterThem(t *testing.T) {
 func TestLoadStartsAgainIfItsSegmentIsFoldedAndSwept(t *testing.T) {
 	b := newBroker(t)
 	x := b.Create("x", 2)
-	b.Produce(x)
-	b.onSegmentGet(func(string) { b.Propose(x); b.Commit(x); b.Pass(1); b.sweep() })
+	named := b.Produce(x)
+	b.onSegmentGet(func(name string) {
+		if name != named {
+			return // the probes for other copies come side by side
+		}
+		b.Propose(x)
+		b.Commit(x)
+		b.Pass(1)
+		b.sweep()
+	})
 	b.expect(x, 1)
 	if left := b.Store.Objects(segment.Folder); len(left) > 0 {
 		t.Fatalf("the sweep left %v", left)
