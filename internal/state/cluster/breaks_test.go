@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -77,6 +78,24 @@ func TestACatalogThatIsPutBackRepeatsNoProducerID(t *testing.T) {
 		}
 		f.putBackAtOnce(old)
 		if next := succeeded(NewProducerIDs(f.start(1).Cluster).Next(t.Context())); next <= last {
+			t.Errorf("id %d follows %d", next, last)
+		}
+	})
+}
+
+// The ids are taken from a copy, since a node that saw the lost history would seal the catalog.
+func TestANodeThatOutlivesAPutBackRepeatsNoProducerID(t *testing.T) {
+	forEachFleet(t, func(t *testing.T, f *fleet) {
+		survivor := f.start(1)
+		synctest.Wait()
+		old, lost := catalogtest.Copy(t, f.address.current()), catalogtest.Copy(t, f.address.current())
+		ofDeadNode := NewProducerIDs(succeeded(Join(t.Context(), lost, f.store)))
+		var last record.ProducerID
+		for range 1000 {
+			last = succeeded(ofDeadNode.Next(t.Context()))
+		}
+		f.putBackAtOnce(old)
+		if next := succeeded(NewProducerIDs(survivor.Cluster).Next(t.Context())); next <= last {
 			t.Errorf("id %d follows %d", next, last)
 		}
 	})
