@@ -49,6 +49,7 @@ type eraKeys struct {
 	answer            catalog.Revision
 	move              catalog.Item
 	generation        Generation
+	stamp             catalog.Revision
 	sealed            bool
 	// restartedAt is the revision of IncarnationKey, and foundedAt that of IdentityKey.
 	restartedAt, foundedAt catalog.Revision
@@ -69,6 +70,8 @@ func decodeEraKeys(items []catalog.Item) (k eraKeys) {
 			k.move = item
 		case generationKey:
 			k.generation = decodeGeneration(item.Value)
+		case stampKey:
+			k.stamp = item.Revision
 		case SealKey:
 			k.sealed = true
 		case IncarnationKey:

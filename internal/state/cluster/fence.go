@@ -10,6 +10,7 @@ import (
 	"math"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -263,7 +264,9 @@ func (c *Cluster) applied(ctx context.Context, sent standing, txn catalog.Txn, r
 
 // followFence reports whether a commit has failed only for a move or a restart, and should be sent again.
 func (c *Cluster) followFence(ctx context.Context, sent standing) (followed bool, refusal error) {
-	fence, err := c.catalog.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(MoveKey), catalog.Key(IncarnationKey))
+	known := c.recall()
+	fence, err := c.catalog.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(MoveKey), catalog.Key(IncarnationKey),
+		catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(EraKey), catalog.Key(rollingKey))
 	if err != nil {
 		return false, nil
 	}
@@ -278,7 +281,7 @@ func (c *Cluster) followFence(ctx context.Context, sent standing) (followed bool
 		refusal = c.VerifyAfterMove(ctx, fence.First(1))
 		return refusal == nil, refusal
 	}
-	return false, nil
+	return false, c.verifyMemory(ctx, known, decodeEraKeys(slices.Concat(fence.Ranges...)))
 }
 
 // OnCommit has observe told of each Commit that succeeds, in place of any earlier

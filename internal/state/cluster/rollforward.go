@@ -132,6 +132,7 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 		return err
 	}
 	lapse, generation, began := c.doubts.countLapses(), c.Generation(), time.Now()
+	known := c.recall()
 	keys, revision, err := c.readEraKeys(ctx)
 	if err != nil || c.doubts.countLapses() != lapse {
 		return err // the answer may be from before the newest lapse
@@ -146,6 +147,9 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	}
 
 	if err := c.verifyGeneration(generation, keys.generation); err != nil {
+		return err
+	}
+	if err := c.verifyMemory(ctx, known, keys); err != nil {
 		return err
 	}
 
@@ -189,7 +193,7 @@ func (c *Cluster) nobodyCanAnswer(keys eraKeys) bool {
 }
 
 var eraRanges = []catalog.Range{
-	catalog.Key(EraKey), catalog.Key(rollingKey), catalog.Key(questionKey), catalog.Key(answerKey),
+	catalog.Key(EraKey), catalog.Key(rollingKey), catalog.Key(questionKey), catalog.Key(answerKey), catalog.Key(stampKey),
 	catalog.Key(MoveKey), catalog.Key(SealKey), catalog.Key(IncarnationKey), catalog.Key(IdentityKey), catalog.Key(generationKey),
 }
 
