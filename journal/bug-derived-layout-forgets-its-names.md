@@ -22,7 +22,7 @@ Inference then bound the text to `zip_string`, and never related the two columns
 **The cost.** Those names are away before the restore is accepted, and such a table is read once. Two real fields `amount` and `amount_string` wait likewise.
 So does a name that had moved before the backup, since a file that the index lacks does not tell which refills it has had.
 
-**Still open,** from reading. If a later JSON Schema is lost with the catalog, new events have its fields in `_kafka_extra` while their columns keep the names, until it is registered again.
+**Still open,** from reading. If a later JSON Schema is lost with the catalog, new events can have its fields in `_kafka_extra`, with [an error](bug-derived-layout-leaves-columns-unbound.md), until it is registered again.
 A default whose backfill was under way at the loss has its name until its schema is related again.
 
 **Shown by** `TestARestoreFromAFileKeepsANameWhereItHadMovedThoughColumnsCameLater`, `TestARetypedFieldsNameIsNotOnItsOldColumnOnceTheLayoutIsLost` and `TestAColumnThatIsNewerThanTheBackupWaitsForRowsThatARestoreWroteAgain`.

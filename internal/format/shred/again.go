@@ -31,6 +31,7 @@ func (l Layout) LastFilling() int {
 // plan here has the fields of its other versions too, and requires none.
 func (l Layout) ForOldRows() Layout {
 	l = l.widened()
+	l.isForOldRows = true
 	l.Whole = l.Whole && !l.Backfills()
 	for i, p := range l.Plans {
 		if p.Type == JSON {

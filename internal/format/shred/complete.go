@@ -46,15 +46,20 @@ func (l *Layout) awaitOlderRows(old Layout) {
 			hasGain[id] = true
 		}
 	}
+	// Leftovers has the names of members, and a column's may be made up.
+	memberNames := map[int]string{}
+	if l.Inferred != nil {
+		l.Inferred.each(func(f *Field) { memberNames[f.Column] = f.Name })
+	}
 	var seen, unseen []int
 	var visit func(columns []column.Column, parent string)
 	visit = func(columns []column.Column, parent string) {
 		for _, c := range columns {
-			switch {
+			switch name := cmp.Or(memberNames[c.ID], c.Name); {
 			case c.ID <= lastID:
-				visit(c.Children, join(parent, c.Name))
+				visit(c.Children, join(parent, name))
 			case hasGain[c.ID]:
-			case old.mayHaveLeftOver(parent, c.Name):
+			case old.mayHaveLeftOver(parent, name):
 				seen = append(seen, c.ID)
 			default:
 				unseen = append(unseen, c.ID)

@@ -1,6 +1,7 @@
 package shred
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,6 +21,13 @@ func Derived(known, files Layout, version int) Layout {
 		l.Enums = files.Enums
 		l.IsJSON = files.IsJSON
 		l.Leftovers = Leftovers{Since: version}
+		l.Made = maps.Collect(maps.All(files.Made))
+		maps.DeleteFunc(l.Made, func(id int, _ string) bool { return id <= lastID })
+		maps.Copy(l.Made, known.Made)
+	}
+	if l.Inferred != nil && len(l.Plans) == 0 {
+		l.Inferred = l.Inferred.clone()
+		l.bindOrphans(l.Inferred, l.Typed)
 	}
 	l.Version = version
 	// Rows from before the newest file may have any of the further columns among their leftovers.
@@ -37,13 +45,78 @@ func retypedColumns(columns []column.Column, lastID int) (ids []int) {
 	for i, c := range columns {
 		ids = append(ids, retypedColumns(c.Children, lastID)...)
 		for _, first := range columns[:i] {
-			suffix, follows := strings.CutPrefix(c.Name, first.Name)
-			if c.ID > lastID && follows && (strings.HasPrefix(suffix, "_"+string(c.Kind)) || strings.HasPrefix(suffix, "_json")) {
+			if c.ID > lastID && mayBeNamedAfter(c, first) {
 				ids = append(ids, first.ID, c.ID)
 			}
 		}
 	}
 	return ids
+}
+
+func mayBeNamedAfter(c, first column.Column) bool {
+	suffix, follows := strings.CutPrefix(c.Name, first.Name)
+	return follows && (strings.HasPrefix(suffix, "_"+string(c.Kind)) || strings.HasPrefix(suffix, "_json"))
+}
+
+func mayBeMadeUp(c column.Column, siblings []column.Column) bool {
+	return slices.ContainsFunc(siblings, func(first column.Column) bool { return mayBeNamedAfter(c, first) })
+}
+
+// mayBeNoMember reports whether c could also be a retyped field's, a union, or a whole value. Only rows can tell.
+func mayBeNoMember(c column.Column, siblings []column.Column) bool {
+	return mayBeMadeUp(c, siblings) || innermost(c).Kind == column.Struct || c.Name == bareName
+}
+
+// bindOrphans gives an inferred field a member for each column under it that a lost layout had one for, and
+// reports whether there were any. Left to inference, one event would guess the type again, or none would.
+func (l Layout) bindOrphans(f *Field, columns []column.Column) (bound bool) {
+	fields, names := map[int]*Field{}, map[string]bool{}
+	for _, child := range f.Fields {
+		fields[child.Column] = child
+		names[column.FoldCase(child.Name)] = true
+	}
+	for _, c := range columns {
+		if child := fields[c.ID]; child != nil {
+			bound = l.bindOrphans(child, c.Children) || bound
+			continue
+		}
+		if names[column.FoldCase(c.Name)] || !isColumnName(c.Name, f.Column == 0) || !l.isSoleColumnOfMember(c, columns) {
+			continue
+		}
+		if member := l.inferredFieldFor(c); member != nil {
+			f.Fields = append(f.Fields, member)
+			bound = true
+		}
+	}
+	return bound
+}
+
+// isSoleColumnOfMember reports whether a column that no plan fills is of the member of its name, and no sibling may be too.
+func (l Layout) isSoleColumnOfMember(c column.Column, siblings []column.Column) bool {
+	isMember := l.Made[c.ID] == c.Name || l.Made[c.ID] == "" && !mayBeNoMember(c, siblings)
+	mayBeSecond := func(s column.Column) bool { return mayBeNamedAfter(s, c) && l.Made[s.ID] != s.Name }
+	return isMember && !slices.Contains(l.Retired, c.ID) && !slices.ContainsFunc(siblings, mayBeSecond)
+}
+
+// inferredFieldFor returns the field that inference would have made c for, or nil if it makes no such column.
+func (l Layout) inferredFieldFor(c column.Column) *Field {
+	f := &Field{Name: c.Name, Column: c.ID, Kind: c.Kind, Nullable: !c.Required, Exact: c.Kind == column.Double}
+	var possible bool
+	switch c.Kind {
+	case column.String, column.Boolean, column.Long, column.Double:
+		possible = !l.IsJSON[c.ID]
+	case column.Struct:
+		possible = l.bindOrphans(f, c.Children)
+	case column.List, column.Map:
+		for _, child := range c.Children {
+			f.Fields = append(f.Fields, l.inferredFieldFor(child))
+		}
+		possible = !slices.Contains(f.Fields, nil) && (c.Kind == column.List || c.Children[0].Kind == column.String)
+	}
+	if !possible {
+		return nil
+	}
+	return f
 }
 
 // fillsOtherName reports whether any field under f is bound to a column of another name.

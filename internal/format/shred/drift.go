@@ -46,10 +46,8 @@ type tally struct {
 // noteMismatch gives the row an error, unless it turns out to have another. A column that does not have
 // its field's name may lack any value, so there it does nothing.
 func (s *Shredder) noteMismatch(f *field, value []byte) {
-	for n := f.node; n != nil; n = n.Parent {
-		if s.unnamed[n.ID] {
-			return
-		}
+	if s.isUnnamed(f) {
+		return
 	}
 	s.noteLack(f.path, jsonExpectations[f.Kind])
 	if f.allows(value) {
@@ -58,6 +56,15 @@ func (s *Shredder) noteMismatch(f *field, value []byte) {
 	if s.survey != nil && s.canInfer {
 		s.survey.addMismatch(f.node.ID, s.Event)
 	}
+}
+
+func (s *Shredder) isUnnamed(f *field) bool {
+	for n := f.node; n != nil; n = n.Parent {
+		if s.unnamed[n.ID] {
+			return true
+		}
+	}
+	return false
 }
 
 // noteLack keeps the first reason why the column of a field's name is null, though the row has a value for it.
@@ -84,16 +91,31 @@ func unnamedColumns(l Layout, members *jsonMembers) map[int]bool {
 	return unnamed
 }
 
-// noteForeign records under inferred fields the names of the columns that only schemas fill. Inference has
-// ended by then, so a plain value with such a member would leave the column of its name null without a word.
-func (f *field) noteForeign() {
-	f.foreign = map[string]bool{}
+// noteForeign records under f the names of those columns that it does not fill, and that count.
+// A value with such a member would otherwise leave the column of its name null without a word.
+func (f *field) noteForeign(reason string, counts func(*column.Node) bool) {
 	for _, n := range f.others {
-		f.foreign[n.Name] = true
+		if !counts(n) {
+			continue
+		}
+		if f.foreign == nil {
+			f.foreign = map[string]string{}
+		}
+		f.foreign[n.Name] = reason
 	}
 	for _, child := range f.children {
-		child.noteForeign()
+		child.noteForeign(reason, counts)
 	}
+}
+
+// isBeyondJSON reports whether no plan for JSON has a member of n's name, so that no row can borrow it.
+func (s *Shredder) isBeyondJSON(n *column.Node) bool {
+	// An old row keeps the cell that a lost plan gave it.
+	if s.boundForOldRows != nil && !s.boundForOldRows[n.ID] {
+		return false
+	}
+	isWholeValue := slices.ContainsFunc(s.members.columns[jsonMember{wholeValue, bareName}], func(f *Field) bool { return f.Column == n.ID })
+	return !isWholeValue && len(s.members.columns[jsonMember{n.Parent.ID, n.Name}]) == 0
 }
 
 func (v *Survey) addMismatch(id int, event EventID) {

@@ -193,6 +193,7 @@ func (s *Shredder) compileJSON(p *Field, whole []*Field) (*field, error) {
 		return nil, err
 	}
 	s.finishRoot(root)
+	root.noteForeign("no JSON Schema of the topic fills this column", s.isBeyondJSON)
 	return root, nil
 }
 
@@ -260,6 +261,17 @@ func (s *Shredder) echo(f *field, rep uint8) {
 		}
 		s.counts = s.counts[:base]
 	}
+}
+
+// noteRounded has the plan's own long keep a number in _kafka_extra, if queries find it in an echo that rounds it.
+func (s *Shredder) noteRounded(f *field, start int) {
+	if keepsItself := s.extra.column != nil; keepsItself || s.isUnnamed(f) {
+		return
+	}
+	if s.rounded == nil {
+		s.rounded = map[int]bool{}
+	}
+	s.rounded[start] = true
 }
 
 // walkUnseen is jsonValue without any effect but on f's columns, and on the row's cost. It

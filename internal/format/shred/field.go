@@ -25,9 +25,9 @@ type field struct {
 	names       [4]pattern // from prefixName on, unless the column has another name
 	prefixes    [prefixByte]string
 	byName      map[string]*field
-	foreign     map[string]bool // see noteForeign
-	echoes      []*field        // the other columns of this member: see echo.go
-	echoed      bool            // one of them holds the whole of its latest value
+	foreign     map[string]string // by a member's name, why its column stays null: see noteForeign
+	echoes      []*field          // the other columns of this member: see echo.go
+	echoed      bool              // one of them holds the whole of its latest value
 
 	// For Protobuf.
 	declined bool // it is borrowed, and the row has a value for it that does not fit

@@ -85,10 +85,11 @@ func inferMembers(old Layout, v *Survey) Layout {
 	if old.Inferred != nil {
 		root = old.Inferred.clone()
 	}
+	rebound := old.bindOrphans(root, old.Typed)
 	in := inference{rows: v.rows, paths: map[string]bool{}}
 	in.count(root, "")
 	in.extend(&candidate{Field: root, chosen: true}, &v.root)
-	if !in.choose() {
+	if !in.choose() && !rebound {
 		return old
 	}
 

@@ -130,7 +130,11 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 			if f.vector.AddNumber(rep, v); size == 0 {
 				code = opSkip
 			}
-			s.emitJSON(code, f, start, start+size)
+			if s.extra.column != nil && s.rounded[start] {
+				s.keepExact(f, start)
+			} else {
+				s.emitJSON(code, f, start, start+size)
+			}
 		}
 		return ok
 	case column.Double:
@@ -140,6 +144,9 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 			return false
 		}
 		f.vector.AddNumber(rep, int64(math.Float64bits(v)))
+		if rounded {
+			s.noteRounded(f, start)
+		}
 		switch {
 		case s.extra.column != nil && (rounded || n.hasMoreDigitsThan(v, code)):
 			// The schema asks for a double, or the producer may have meant one, so the column has one.

@@ -40,8 +40,8 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 			start, misfits := s.at, s.misfits
 			name := s.memberName()
 			member = f.byName[string(name)]
-			if member == nil && f.foreign[string(name)] && s.peek() != 'n' {
-				s.noteLack(dotted(f.path, string(name)), "only values that name a schema fill this column")
+			if member == nil && f.foreign[string(name)] != "" && s.peek() != 'n' {
+				s.noteLack(dotted(f.path, string(name)), f.foreign[string(name)])
 			}
 			if member == nil || s.broken {
 				s.leftoverMember(f, start, misfits)

@@ -74,6 +74,7 @@ type Layout struct {
 	Retired []int  `json:"retired,omitempty"`
 	Echoes  []Echo `json:"echoes,omitempty"`
 	// Made has the field's name for each column that was made to take that, by id. No plan tells whose it is.
+	// A derived layout also has the columns that rows have shown to be a member's, under their own names.
 	Made map[int]string `json:"made,omitempty"`
 
 	// Drifted are the inferred columns that many values did not fit, and Strays
@@ -83,6 +84,8 @@ type Layout struct {
 
 	// isWidened is set only on a Shredder's copy, whose plans have borrowed all that they can.
 	isWidened bool
+	// isForOldRows is set likewise, by ForOldRows.
+	isForOldRows bool
 }
 
 // An Enum gives the number that stands for each symbol on the wire.

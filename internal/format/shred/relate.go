@@ -209,7 +209,8 @@ func (r *relater) newlyFilled(old Layout) (ids []int) {
 func (r *relater) describedLate(old Layout) (ids []int) {
 	isAvro := func(p Plan) bool { return p.Type == Avro }
 	added := r.layout.Plans[len(old.Plans):]
-	if len(old.Plans) > 0 && !slices.ContainsFunc(added, func(p Plan) bool { return !isAvro(p) }) {
+	hadJSON := slices.ContainsFunc(old.Plans, func(p Plan) bool { return p.Type == JSON })
+	if len(old.Plans) > 0 && !hadJSON && !slices.ContainsFunc(added, func(p Plan) bool { return !isAvro(p) }) {
 		return nil
 	}
 	return append(addedColumns(r.layout.Typed, column.LastID(old.Typed)), r.retold...)

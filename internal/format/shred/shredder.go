@@ -66,6 +66,8 @@ type Shredder struct {
 	unnamed     map[int]bool             // see unnamedColumns
 	instance    uint64                   // counts the structs walked
 
+	boundForOldRows map[int]bool // the layout's boundColumns, if it is ForOldRows
+
 	// The value being walked. A walk that cannot go on sets at to the end, so
 	// that every open struct and list is closed with what it has.
 	in         []byte
@@ -84,6 +86,7 @@ type Shredder struct {
 	maxEntries int
 	overBound  bool // entries passed maxEntries
 	extra      extras
+	rounded    map[int]bool // where the numbers begin that an echo with its field's name has rounded
 
 	followed        *plan // nil if the value names none
 	rivals          []int // two schemas that read it differently: see findRival
@@ -161,6 +164,9 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	s.foreign = layout.Foreign
 	s.members = newJSONMembers(layout)
 	s.unnamed = unnamedColumns(layout, s.members)
+	if layout.isForOldRows {
+		s.boundForOldRows = layout.boundColumns()
+	}
 	s.enums = enumsOf(layout.Plans)
 	s.versions = layout.Plans
 	s.echoes = map[int]*field{}
@@ -203,7 +209,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 			return nil, fmt.Errorf("inferred columns: %w", err)
 		}
 		if len(layout.Plans) > 0 {
-			s.inferred.noteForeign()
+			s.inferred.noteForeign("only values that name a schema fill this column", func(*column.Node) bool { return true })
 		}
 	}
 	return s, nil
@@ -286,6 +292,7 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	}
 	s.misfits = 0
 	s.culprit = nil
+	s.rounded = nil
 	s.in = value
 	s.at = 0
 	s.shaped = 0

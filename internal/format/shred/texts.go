@@ -11,6 +11,8 @@ import (
 // plans. Names cannot: city and city_json may be one field's columns, or two fields. The zero value is ready.
 type TextSurvey struct {
 	signs map[int]*textSigns // of each string column, by id
+	// named tells of each column that shapes use whether any renders its name, as that of a JSON member.
+	named map[int]bool
 }
 
 // textSigns are what rows have shown of one column.
@@ -26,6 +28,7 @@ type textSigns struct {
 func (v *TextSurvey) Add(vectors []column.Vector, shapes *column.Vector) {
 	if v.signs == nil {
 		v.signs = map[int]*textSigns{}
+		v.named = map[int]bool{}
 	}
 	var texts []*column.Vector
 	for i := range vectors {
@@ -99,6 +102,8 @@ func (v *TextSurvey) addShape(shape []byte) {
 		if code >= opEscaped {
 			_, at = argumentAt(shape, at)
 		}
+		hasName := pre == prefixName || pre == prefixNextName || pre == prefixSpacedName || pre == prefixNextSpacedName
+		v.named[int(id)] = v.named[int(id)] || hasName
 		if signs := v.signs[int(id)]; signs != nil && code > opSkip && code != opExtra {
 			signs.verbatim = signs.verbatim || code == opVerbatim
 			signs.encoded = signs.encoded || code != opVerbatim
@@ -125,7 +130,37 @@ func (v *TextSurvey) IsJSON() map[int]bool {
 
 // Doubts reports whether further rows could matter: two of columns may be
 // one field's text and JSON text, and the rows so far leave one of them open.
-func (v *TextSurvey) Doubts(columns []column.Column) bool { return hasUntoldPair(columns, v.IsJSON()) }
+// Or a column's name may be made up, and no row has used it.
+func (v *TextSurvey) Doubts(columns []column.Column) bool {
+	return hasUntoldPair(columns, v.IsJSON()) || v.missesMadeUp(columns)
+}
+
+func (v *TextSurvey) missesMadeUp(columns []column.Column) bool {
+	return slices.ContainsFunc(columns, func(c column.Column) bool {
+		return !v.hasMet(c) && mayBeMadeUp(c, columns) || v.missesMadeUp(c.Children)
+	})
+}
+
+func (v *TextSurvey) hasMet(c column.Column) bool {
+	_, met := v.named[c.ID]
+	return met || slices.ContainsFunc(c.Children, v.hasMet)
+}
+
+// Members returns Layout.Made for the columns of which only rows tell that they are the JSON members of their names.
+func (v *TextSurvey) Members(columns []column.Column) map[int]string {
+	members, isJSON := map[int]string{}, v.IsJSON()
+	var visit func(siblings []column.Column)
+	visit = func(siblings []column.Column) {
+		for _, c := range siblings {
+			if v.named[c.ID] && !isJSON[c.ID] && mayBeNoMember(c, siblings) { // Made stands for plain text
+				members[c.ID] = c.Name
+			}
+			visit(c.Children)
+		}
+	}
+	visit(columns)
+	return members
+}
 
 func hasUntoldPair(columns []column.Column, isJSON map[int]bool) bool {
 	isUntold := func(c column.Column) bool {

@@ -8,9 +8,15 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
-// loseLayout leaves only what the newest file and a backup's layout tell.
+// loseLayout leaves only what the files and a backup's layout tell.
 func (x *namedTable) loseLayout(backup Layout) *namedTable {
 	files := must(must(Open(x.files[len(x.files)-1].data)).Columns())
+	var survey shred.TextSurvey
+	for _, f := range x.files {
+		footer := must(Open(f.data))
+		check(x.t, footer.SurveyTexts(0, footer.Groups[0].Of(f.data), &survey))
+	}
+	files.IsJSON, files.Made = survey.IsJSON(), survey.Members(files.Typed)
 	x.layout = shred.Derived(backup, files, files.Version+100)
 	return x
 }

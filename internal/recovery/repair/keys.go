@@ -184,22 +184,20 @@ func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, _ lay
 
 // completeLayout adds to a derived layout what only the files' rows can tell, if their footers do not.
 func (t *tableLook) completeLayout(ctx context.Context, layout tablefile.Layout, files layoutFiles) (_ tablefile.Layout, err error) {
-	if layout.Extra && layout.IsJSON == nil {
-		layout.IsJSON, err = t.surveyTexts(ctx, layout, files)
+	if layout.Extra && layout.IsJSON == nil && len(layout.Typed) > 0 {
+		var survey shred.TextSurvey
+		err = t.surveyTexts(ctx, layout, files, &survey)
+		layout.IsJSON, layout.Made = survey.IsJSON(), survey.Members(layout.Typed)
 	}
 	return layout, err
 }
 
-// surveyTexts finds out which of a derived layout's columns hold JSON text, from the first page group of each
+// surveyTexts finds out what a derived layout's columns hold, from the first page group of each
 // sample. While that leaves a doubt it reads on, through whole files.
-func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, files layoutFiles) (map[int]bool, error) {
-	var survey shred.TextSurvey
-	if len(layout.Typed) == 0 {
-		return nil, nil
-	}
+func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, files layoutFiles, survey *shred.TextSurvey) error {
 	for _, file := range files.samples {
-		if _, err := t.surveyFile(ctx, file, &survey, 1); err != nil {
-			return nil, err
+		if _, err := t.surveyFile(ctx, file, survey, 1); err != nil {
+			return err
 		}
 	}
 	bytesLeft := maxSurveyBytes
@@ -207,13 +205,13 @@ func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, fi
 		if bytesLeft <= 0 || !survey.Doubts(layout.Typed) {
 			break
 		}
-		readBytes, err := t.surveyFile(ctx, file, &survey, math.MaxInt)
+		readBytes, err := t.surveyFile(ctx, file, survey, math.MaxInt)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		bytesLeft -= readBytes
 	}
-	return survey.IsJSON(), nil
+	return nil
 }
 
 // surveyFile shows a survey the first page groups of a file. It passes over

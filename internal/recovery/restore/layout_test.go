@@ -11,17 +11,10 @@ import (
 
 func TestARestoreFromAFileKeepsANameWhereItHadMovedThoughColumnsCameLater(t *testing.T) {
 	w := newWorld(t)
-	register := func(id int, properties string) {
-		table := w.Table(w.a)
-		old := table.Layout
-		old.Extra = true
-		s := shred.Schema{ID: id, Type: shred.JSON, Text: `{"properties":{` + properties + `}}`}
-		must(w.Cluster.Commit(w.ctx, cluster.NoObjects, table.SetLayout(shred.Relate(old, must(shred.Evolve(old, []shred.Schema{s})), nil))))
-	}
-	register(1, `"zip":{"type":"integer"}`)
-	register(2, `"zip":{"type":"string"}`)
+	w.addProperties(1, `"zip":{"type":"integer"}`)
+	w.addProperties(2, `"zip":{"type":"string"}`)
 	file := must(backup.Take(w.ctx, w.Catalog))
-	register(3, `"zip":{"type":"string"},"tip":{"type":"integer"}`)
+	w.addProperties(3, `"zip":{"type":"string"},"tip":{"type":"integer"}`)
 	w.Value = `{"zip":"N1","tip":3}`
 	w.fileThatTheSweepOvertakes()
 	before, _ := w.Table(w.a).Layout.Shown(shred.Naming{})
@@ -29,4 +22,13 @@ func TestARestoreFromAFileKeepsANameWhereItHadMovedThoughColumnsCameLater(t *tes
 	if after, _ := w.Table(w.a).Layout.Shown(shred.Naming{}); !reflect.DeepEqual(after, before) {
 		t.Errorf("engines saw %v, and see %v", before, after)
 	}
+}
+
+// addProperties gives the table of w.a a JSON Schema.
+func (w *world) addProperties(id int, properties string) {
+	table := w.Table(w.a)
+	old := table.Layout
+	old.Extra = true
+	s := shred.Schema{ID: id, Type: shred.JSON, Text: `{"properties":{` + properties + `}}`}
+	must(w.Cluster.Commit(w.ctx, cluster.NoObjects, table.SetLayout(shred.Relate(old, must(shred.Evolve(old, []shred.Schema{s})), nil))))
 }

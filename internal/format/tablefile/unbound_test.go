@@ -1,0 +1,118 @@
+package tablefile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+func TestAColumnThatIsNewerThanTheBackupIsFilledThoughInferenceEnds(t *testing.T) {
+	x := newNamedTable(t).fold(`{"a":1,"at":{"x":1}}`)
+	backup := x.layout
+	x.fold(`{"b":2,"at":{"y":2}}`).loseLayout(backup).register(jsonField("a", `{"type":"integer"}`)).
+		fold(`{"b":3,"at":{"y":3}}`).want("b", "double: null 2 3").want("at.y", "double: null 2 3")
+}
+
+func TestAFieldKeepsItsTypeOnceTheLayoutIsLost(t *testing.T) {
+	for _, c := range []struct{ before, after, want string }{
+		{`"A1"`, `5`, "string: null A1 5"},
+		{`1.5`, `"2"`, "double: null 1.5 2"},
+		{`["x"]`, `[1]`, "list: null x 1"},
+	} {
+		for _, hasBackup := range []bool{true, false} {
+			x := newNamedTable(t).fold(`{"a":1}`)
+			var backup Layout
+			if hasBackup {
+				backup = x.layout
+			}
+			x.fold(`{"v":`+c.before+`}`).loseLayout(backup).register().fold(`{"v":`+c.after+`}`).backfill().want("v", c.want)
+		}
+	}
+}
+
+// unboundTable has lost all that tied b to its column, and infers no more.
+func unboundTable(t *testing.T) *namedTable {
+	return newNamedTable(t).fold(`{"b":2,"a":1}`).register(jsonField("a", `{"type":"integer"}`)).
+		loseLayout(Layout{}).register().fold(`{"b":3,"a":1}`).backfill()
+}
+
+func TestARowGetsAnErrorIfNothingFillsItsMembersColumn(t *testing.T) {
+	unboundTable(t).want("b", "double: 2 null!")
+}
+
+func TestAnInferredColumnIsFilledAfterARepairThoughInferenceHasEnded(t *testing.T) {
+	var verdict error
+	if got := spellColumn(readRows(t, unboundTable(t).files[1].data)[0], column.FirstTypedID); got != "3" {
+		verdict = fmt.Errorf("the new row has %s", got)
+	}
+	knownbug.Shows(t, verdict)
+}
+
+func TestAJSONMemberThatOnlyAvroDeclaresGivesItsRowAnError(t *testing.T) {
+	for _, value := range []string{"\x01" + `{"a":1,"tip":5}`, `{"a":1,"tip":5}`} {
+		newNamedTable(t, jsonField("a", `{"type":"integer"}`)).fold(value).register(avroField("tip", `"long"`)).
+			fold("\x02\x0c", value).want("tip", "away").backfill().want("tip", "long: null! 6 null!")
+	}
+}
+
+func TestAMemberWhoseColumnHasAMadeUpNameWaitsForItsOlderRows(t *testing.T) {
+	newNamedTable(t).fold(`{"zip":1,"zip_string":[]}`).fold(slices.Repeat([]string{`{"zip":"N"}`}, 10)...).backfill().
+		fold(`{"zip_string":["a"]}`).want("zip_string", "away")
+}
+
+func TestAnIntegerThatTheColumnOfItsNameRoundsIsExactInExtra(t *testing.T) {
+	const id, number = "1152921504606846977", `{"type":"number"}`
+	for _, c := range []struct {
+		x                            *namedTable
+		large, small, schema, latest string
+		extra                        string
+	}{
+		{newNamedTable(t), id, "7", number, "1.5", id},
+		{newNamedTable(t, jsonField("id", `{"type":"integer"}`)), id, "7", number, "1.5", id},
+		{newNamedTable(t), "[7," + id + "]", "[7]", `{"type":"array","items":` + number + `}`, "[1.5]", "[null," + id + "]"},
+	} {
+		x := c.x.fold(`{"id":`+c.large+`}`, `{"id":`+c.small+`}`).register(jsonField("id", c.schema)).fold(`{"id":` + c.latest + `}`)
+		x.layout = x.layout.Outgrow(x.survey(x.events))
+		x.register().backfill()
+		var extras []string
+		for _, row := range readRows(t, x.files[0].data) {
+			extras = append(extras, fmt.Sprintf("%s %v", row.extra, row.unfit))
+		}
+		if got, want := strings.Join(extras, ","), `{"id":`+c.extra+`} false, false`; got != want {
+			t.Errorf("the extras and errors are %s; want %s", got, want)
+		}
+	}
+}
+
+func TestAFieldThatLooksLikeAnothersSecondColumnStaysItselfOnceTheLayoutIsLost(t *testing.T) {
+	for _, hasBackup := range []bool{true, false} {
+		x := newNamedTable(t).fold(`{"zip":1}`)
+		var backup Layout
+		if hasBackup {
+			backup = x.layout
+		}
+		texts := slices.Repeat([]string{`{"zip":"N"}`}, 10)
+		x.fold(`{"zip":2,"zip_string":"other"}`).loseLayout(backup).register().fold(texts...).inferAgain(2).backfill().
+			want("zip", "string: 1 2"+strings.Repeat(" N", 10)).want("zip_string", "string: null other"+strings.Repeat(" null", 10))
+	}
+}
+
+func TestALookalikeFieldStaysItselfThoughNoShapeRendersItsName(t *testing.T) {
+	x := newNamedTable(t).fold(`{"zip":1}`)
+	backup := x.layout
+	x.fold(`{"zip" : 2, "zip_string" : "other"}`)
+	other := x.layout.Typed[1].ID
+	x.loseLayout(backup).register(jsonField("zip", `{"type":"string"}`))
+	shown, _ := x.layout.Shown(shred.Naming{})
+	var verdict error
+	if slices.ContainsFunc(shown, func(c column.Column) bool { return c.ID == other && c.Name == "zip" }) {
+		verdict = errors.New("the column of zip_string has the name zip")
+	}
+	knownbug.Shows(t, verdict)
+}
