@@ -1,4 +1,4 @@
-# A repair brought a deleted key back from files that a restore had kept
+# A repair brought a deleted key back from files that a restore had kept (open)
 
 **Who found it.** It was a known exception to promise 137. Independent testing of the operator's tools showed it on real processes.
 
@@ -9,10 +9,11 @@
 **What failed.** We first let no tombstone go while a restore's files were kept. That passed in the simulation, where the tombstone had a file of its own.
 On real processes it was in the lost file, and the key came back all the same.
 
-**Fix.** An object from before a restore gives rows to a compacted run only if no tombstone can be missing: a snapshot still names it, or the partition has had nothing since. The promise has lost its exception.
-Refusing all kept files would be simpler, but would lose a file whose inputs were replaced a minute ago.
+**What failed next.** Then a kept file gave rows to a compacted run only while a snapshot still named it, or if the partition had had nothing since (`be9deaa1`).
+Independent testing of that fix found that it gave up 99 live keys which a kept file held, in a topic that never had a tombstone. Losing keys is worse than reviving one, so it was undone.
 
-**Cost.** After the grace period, such a run is reported lost although a kept file has its rows among others. It would be lost in a cluster that was never restored, too.
-Within the grace period it is lost only if the older snapshots are gone as well, as after an earlier repair of that table.
+The same testing revived a key in three more ways. A restore from an old file takes rows from kept files, or from a segment that a slow table keeps, though a sound compacted file is there. A repair takes them from such a segment too.
 
-**Tests.** `TestARepairFromFilesThatARestoreKeptBringsBackNoDeletedKey` and `TestARepairUsesAKeptFileWhileTheTombstonesAfterItAreInTheBucket`.
+**Left to try.** Record in a table's root how far tombstones have been dropped, and judge every source by that. In a restore, let a newer file's compacted offsets beat older rows.
+
+**Tests.** `TestARepairBringsNoDeletedKeyBack` and `TestARestoreFromAnOldFileBringsNoDeletedKeyBack` are expected to fail.

@@ -26,17 +26,6 @@ func (l *ledger) deleteAfterARestoreAndRepair() *repair.Report {
 	return must(repair.Run(l.t.Context(), repair.Config{Catalog: l.catalog, Store: l.store, Bucket: bucket, AcceptLoss: true}))
 }
 
-func TestARepairFromFilesThatARestoreKeptBringsBackNoDeletedKey(t *testing.T) {
-	withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
-		// Nothing is left to tell which of the kept file's rows were deleted.
-		if report := l.deleteAfterARestoreAndRepair(); report.LostEvents != 2 {
-			l.t.Errorf("the loss of two events is not told:\n%s", report.Summary())
-		}
-		l.write("d=1")
-		l.expect(2*time.Minute, "5:d=1")
-	})
-}
-
 func TestARepairUsesAKeptFileWhileTheTombstonesAfterItAreInTheBucket(t *testing.T) {
 	withLedger(t, 10*time.Minute, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
 		if report := l.deleteAfterARestoreAndRepair(); len(report.Lost) > 0 {

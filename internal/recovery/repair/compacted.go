@@ -4,7 +4,6 @@ package repair
 // say which. A superseded row does no harm: the chain is compacted again. But a deleted key
 // would come back for good if its tombstone has gone meanwhile. The object that had the tombstone
 // left the table after the one that had the row, so it is among the sources too.
-// The objects that a restore keeps are the exception: see withoutOutlivedRows.
 
 import (
 	"context"
@@ -13,7 +12,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/snapshot"
 )
 
 // tombstones has the offset of the last one of each key.
@@ -33,15 +31,12 @@ func isCompacted(run index.Run) bool { return run.Holes.Of(hole.Compacted) > 0 }
 
 // compactedEnds returns where each partition's last run ends from which compaction has dropped a row.
 // All tombstones beyond that are still in the table.
-func (t *tableLook) compactedEnds() offsets { return t.endsOf(isCompacted) }
-
-// endsOf returns where each partition's last run of some kind ends.
-func (t *tableLook) endsOf(counts func(index.Run) bool) offsets {
+func (t *tableLook) compactedEnds() offsets {
 	ends := offsets{}
 	for _, chain := range t.chains {
 		for _, s := range chain {
 			for i := 0; s.node != nil && i < len(s.node.Runs); i++ {
-				if run := s.node.Runs[i]; counts(run) {
+				if run := s.node.Runs[i]; isCompacted(run) {
 					ends[run.Partition] = run.End
 				}
 			}
@@ -80,62 +75,4 @@ func (all tombstones) add(some rows, ends offsets) {
 			}
 		}
 	}
-}
-
-// withoutOutlivedRows takes from sources the runs that could bring a deleted key back into want.
-//
-// An object from before a restore is kept for any length of time, so the tombstones that came after the
-// restore may be gone from the bucket. They are not while a snapshot names it: later ones name their files.
-func (t *tableLook) withoutOutlivedRows(ctx context.Context, want *index.Node, sources []*source) ([]*source, error) {
-	if !slices.ContainsFunc(want.Runs, isCompacted) {
-		return sources, nil
-	}
-	forks, err := t.forksBefore(ctx, want.Object)
-	if err != nil || len(forks) == 0 {
-		return sources, err
-	}
-	inSnapshots, err := t.readSnapshotted(ctx)
-	if err != nil {
-		return nil, err
-	}
-
-	ends := t.endsOf(func(index.Run) bool { return true })
-	usable := make([]*source, len(sources))
-	for i, s := range sources {
-		isOutlived := func(run index.Run) bool {
-			wanted, _ := want.Run(run.Partition)
-			inTable := []index.Run{{Partition: run.Partition, End: ends[run.Partition]}}
-			return isCompacted(wanted) && !inSnapshots[s.object] && t.passesFork(forks, s.object, inTable)
-		}
-		usable[i] = s
-		if slices.ContainsFunc(s.runs, isOutlived) {
-			usable[i] = new(*s) // other rewrites share s
-			usable[i].runs = slices.DeleteFunc(slices.Clone(s.runs), isOutlived)
-		}
-	}
-	return usable, nil
-}
-
-// readSnapshotted returns the objects that any snapshot names, or none if the Iceberg metadata is damaged.
-func (t *tableLook) readSnapshotted(ctx context.Context) (map[string]bool, error) {
-	if err := t.findingDonors.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer t.findingDonors.Release(1)
-	if t.snapshotted != nil {
-		return t.snapshotted, nil
-	}
-	var objects []string
-	_, err := confirm(ctx, func(ctx context.Context) (err error) {
-		objects, err = (&snapshot.Census{Reader: t.snapshots}).Objects(ctx, t.table.Root.Iceberg)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	t.snapshotted = map[string]bool{}
-	for _, object := range objects {
-		t.snapshotted[object] = true
-	}
-	return t.snapshotted, nil
 }

@@ -30,13 +30,6 @@ func (t *tableLook) readForks(ctx context.Context) ([]backup.Fork, error) {
 	return t.forks, nil
 }
 
-// forksBefore returns those that matter to the rows of an object.
-// A restore gave up none of the offsets of a file that it left in the table.
-func (t *tableLook) forksBefore(ctx context.Context, object string) ([]backup.Fork, error) {
-	forks, err := t.readForks(ctx)
-	return slices.DeleteFunc(slices.Clone(forks), func(f backup.Fork) bool { return len(f.Objects) == 0 && f.Follows(object) }), err
-}
-
 // restoredHoles returns a source that has no rows, and covers the holes that restores have made in the table.
 func (t *tableLook) restoredHoles(ctx context.Context) (*source, error) {
 	forks, err := t.readForks(ctx)

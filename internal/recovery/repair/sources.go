@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -58,10 +59,7 @@ func (t *tableLook) rewriteFile(ctx context.Context, band index.Band, n *index.N
 			return nil, err
 		}
 		holes, err := t.restoredHoles(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return t.withoutOutlivedRows(ctx, n, append(append(sources, donors...), holes))
+		return append(append(sources, donors...), holes), err
 	})
 }
 
@@ -72,10 +70,12 @@ func (t *tableLook) donorsFor(ctx context.Context, object string) (donors []*sou
 	if err != nil {
 		return nil, err
 	}
-	forks, err := t.forksBefore(ctx, object)
+	forks, err := t.readForks(ctx)
 	if err != nil {
 		return nil, err
 	}
+	// A restore gave up none of the offsets of a file that it left in the table.
+	forks = slices.DeleteFunc(slices.Clone(forks), func(f backup.Fork) bool { return len(f.Objects) == 0 && f.Follows(object) })
 	for _, s := range all {
 		donors = append(donors, t.beforeForks(forks, s))
 	}

@@ -92,11 +92,10 @@ type tableLook struct {
 	sizes      map[string]int64
 	tails      map[topic.Share]*tail
 
-	findingDonors *semaphore.Weighted           // guards the next four
+	findingDonors *semaphore.Weighted           // guards the next three
 	donors        []*source                     // nil until they are needed
 	forks         []backup.Fork                 // likewise
 	unswept       map[topic.Share][]*lane.Entry // likewise
-	snapshotted   map[string]bool               // likewise
 	forksGuessed  bool                          // they are lost, so earlier files are left out
 
 	outdated bool // see settled
