@@ -8,6 +8,9 @@
 
 **Fix.** It takes the limit from the topic, and measures each line before sending it. At a line that is too long it saves all before, sends none after, and names the line.
 
+**What the first fix broke.** Independent testing of it found that a user who may only write could no longer produce, since the refusal to show the settings ended the command. It also left too much room for framing, and refused lines that fit.
+`TestEverydayCommandsProduceForAUserWhoMayOnlyWriteAndUpToTheLimit` shows both.
+
 **Cost.** One more connection at its start. A user who may not see the topic's settings gets the default limit.
 
 **Test.** `TestProduceTakesLinesAsLongAsItsTopicAllowsAndNamesALongerOne`, in `test`.

@@ -30,3 +30,16 @@ func TestProduceTakesLinesAsLongAsItsTopicAllowsAndNamesALongerOne(t *testing.T)
 		t.Errorf("%d lines are saved, want the two before the long one", saved)
 	}
 }
+
+func TestEverydayCommandsProduceForAUserWhoMayOnlyWriteAndUpToTheLimit(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none", Secure: true})
+	c.CreateTopic("orders", 1, "max.message.bytes=1000")
+	c.Run("produce", "orders", strings.Repeat("a", 915))
+
+	password := c.AddUser("bob").Password
+	c.Run("acl", "allow", "bob", "write", "--topic", "orders")
+	command := c.Command("produce", "orders", "hello", "--user", "bob")
+	command.Env = append(command.Env, "TARN_PASSWORD="+password)
+	harness.Output(t, command)
+}

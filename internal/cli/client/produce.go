@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -22,7 +24,7 @@ const (
 	deliveryTimeout  = 2 * time.Minute
 
 	// framingBytes is the most that a batch adds to its one event, and headerFramingBytes to each header.
-	framingBytes       = 128
+	framingBytes       = 85
 	headerFramingBytes = 10
 )
 
@@ -128,6 +130,9 @@ func (b Brokers) maxBatchBytes(ctx context.Context, name string) (int, error) {
 		}
 		// A user who may only write is shown no settings, and gets the default.
 		described, err := admin.DescribeTopicConfigs(ctx, name)
+		if errors.Is(err, kerr.TopicAuthorizationFailed) {
+			return nil
+		}
 		for _, resource := range described {
 			for _, setting := range resource.Configs {
 				settings[setting.Key] = setting.MaybeValue()
