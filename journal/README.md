@@ -12,6 +12,8 @@ figures are from when it was made, and it says where an option was only argued a
 | [no-transactions](no-transactions.md) | Transactions are refused, so that every offset is a row |
 | [format-levels](format-levels.md) | The cluster has a format level, kept in the bytes that every write compares, and there is one way to write the catalog |
 | [one-format-level](one-format-level.md) | Nodes serve only at the newest level, and `tarn upgrade` migrates older data in one short pause |
+| [work-set-aside](work-set-aside.md) | Features and speed work wait until the known bugs are fixed |
+| [tests-of-open-bugs](tests-of-open-bugs.md) | An open bug keeps the script that showed it, outside CI |
 
 ## Writing
 
@@ -231,4 +233,5 @@ These pages stood in the manual, and are kept whole. [the-manual](the-manual.md)
 | [runs-fault-checks](runs-fault-checks.md) | The checker in detail, its runs under faults, and the tests that guard against each known race |
 | [runs-promises](runs-promises.md) | How each promise is seen from outside, and its status before format level 4 |
 | [promise-check-on-claims](promise-check-on-claims.md) | The promises, checked from outside on the write path with claims |
+| [cost-of-the-level-5-fixes](cost-of-the-level-5-fixes.md) | The main job before and after those fixes |
 | [runs-other](runs-other.md) | Slow nodes, a week-old table, the console, and the README's earlier figures |

@@ -21,3 +21,11 @@ func TestADamagedGenerationExpiresNoGroup(t *testing.T) {
 func TestALateBatchWithoutAcksDropsNoneBehindIt(t *testing.T) {
 	play(t, "core/one-late-batch-drops-all-behind-it")
 }
+
+func TestARestoreFromAnOldFileKeepsTheEventsFromJustBeforeARestart(t *testing.T) {
+	play(t, "operator/old_file_tail.py", "slow", "--restart")
+}
+
+func TestFreeingSchemasKeepsOneThatEventsNameByGUID(t *testing.T) {
+	play(t, "operator/free_schemas.py")
+}

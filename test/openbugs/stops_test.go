@@ -73,3 +73,11 @@ func TestACrowdThatAsksForAllTopicsKeepsABrokerWithinItsMemory(t *testing.T) {
 func TestACrowdOfSearchesByTimeKeepsABrokerWithinItsMemory(t *testing.T) {
 	play(t, "guards/seek_crowd.py")
 }
+
+func TestATableLoadsWhenAnOutsideEtcdHasJustFilled(t *testing.T) {
+	play(t, "operator/full_etcd_table.py")
+}
+
+func TestASequencerWithoutTheCatalogIsReplacedThoughTheCatalogIsSlow(t *testing.T) {
+	play(t, "core/slow-catalog", "--hiccups")
+}

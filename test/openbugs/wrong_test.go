@@ -89,3 +89,15 @@ func TestDuckDBWithASlowClockReadsTheNewestSnapshot(t *testing.T) {
 func TestAKafkaJSRewindOutlastsAPauseOfTheCatalog(t *testing.T) {
 	play(t, "clients/kafkajs-rewind-in-a-catalog-pause", "--monitor")
 }
+
+func TestARestoreFromAnOldFileBringsNoDeletedKeyBack(t *testing.T) {
+	play(t, "operator/revived_key.py", "--from")
+}
+
+func TestRollingForwardRepeatsNoSchemaID(t *testing.T) {
+	play(t, "operator/schema_id_put_back.py")
+}
+
+func TestARepairBringsNoDeletedKeyBack(t *testing.T) {
+	play(t, "operator/revived_key.py")
+}

@@ -1,0 +1,18 @@
+# What the first fixes of level 5 cost the main job
+
+Several fixes add work to the main path: a claim says how far its band is committed, rights are read again, a stored block is summed twice, and a waiting fetch copies its events. Their entries say what each costs by reasoning. This is all of them together; none was timed alone.
+
+`bench/shape --zones` ran on `8a7b0f77` and on `f249063e` in turn, on an idle machine of 32 cores. That is Larkfield's traffic at 120,000 events a second, with its hot keys, on 15 brokers in three zones. Every answer was checked, and no run had a violation.
+
+| | `8a7b0f77` | `f249063e` |
+|---|---|---|
+| Events for each CPU second of the servers | 17,541; 18,857; 21,673 | 19,732; 22,227; 21,749 |
+| Send to consume, p99 in ms | 518; 539; 507 | 494; 503; 499 |
+| Longest table lag in s | 9.6; 10.3; 11.5 | 8.7; 10.7; 11.2 |
+| Largest broker in MiB | 1,231; 1,136; 1,270 | 1,294; 1,298; 1,359 |
+| Bytes in tables for each event | 129.6; 129.6; 129.5 | 130.7; 130.6; 130.3 |
+| Segments a second | 75; 75; 60 | 75; 60; 60 |
+
+No loss of speed shows. Nor does a gain: the CPU follows how many segments a run happens to write. The largest broker took about 5% more memory, and tables under 1% more room.
+
+**Not measured:** TLS and logins, replays, `live` at scale, and the full fleet.
