@@ -18,3 +18,6 @@ We decided against leaving out the offsets that are holes. That needs no wait, b
 **Cost.** A check that meets a fresh compaction takes 10 s longer, and one that meets a true difference in a compacted file 20 s. `events_compared_with_brokers` now counts only runs that matched.
 
 **Tests.** `TestCheckPassesAHealthyClusterWhateverItsTopicsSettings` runs the check in a loop beside traffic to eleven kinds of topic, and then requires that every stored event is compared. See also `TestDecompressUndoesCompressAndBlessesNoDamage`.
+
+**What the first fix missed.** An independent check of the tests saw one run in ten call a gap in a topic with `compact,delete`. A file had been compacted after the check read it, and had then expired, so no file was left to excuse the gap.
+A compacted topic's events that have since expired are now excused too. `TestAGapIsExcusedOnlyInACompactedTopicsPieceThatHasSinceExpired` shows that case; that it was the one seen is inferred.

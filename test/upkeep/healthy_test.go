@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -28,7 +29,7 @@ var everySetting = map[string][]string{
 	"snappy":        {"compression.type=snappy", "table.bloom.columns=parcel"},
 	"zstd":          {"compression.type=zstd", "message.timestamp.type=LogAppendTime"},
 	"expiring":      {"retention.ms=3000"},
-	"bounded":       {"retention.bytes=4000"},
+	"bounded":       {"retention.bytes=1"}, // a higher limit spares small files
 	"archived":      {"retention.ms=2000", "table.retention.ms=8000"},
 	"compacted":     slices.Concat(compactedOften, []string{"compression.type=uncompressed"}),
 	"tombstones":    slices.Concat(compactedOften, []string{"delete.retention.ms=0", "message.timestamp.type=LogAppendTime"}),
@@ -88,10 +89,21 @@ func TestCheckPassesAHealthyClusterWhateverItsTopicsSettings(t *testing.T) {
 		})
 	}
 
+	admin := kadm.NewClient(c.Client())
+	harness.Eventually(t, func() error {
+		starts, listErr := admin.ListStartOffsets(patiently(t), "bounded")
+		_, err := c.Check()
+		harness.Must(t, err)
+		if start, _ := starts.Lookup("bounded", 0); start.Offset <= 0 {
+			return errors.Join(errors.New("retention.bytes has expired nothing"), listErr)
+		}
+		return nil
+	})
+
 	// A check must not pass by leaving out what it cannot compare.
 	stop()
 	for _, name := range []string{"expiring", "bounded", "archived", "both-policies"} {
-		_, err := kadm.NewClient(c.Client()).DeleteTopic(patiently(t), name)
+		_, err := admin.DeleteTopic(patiently(t), name)
 		harness.Must(t, err)
 	}
 	c.Kill("compactor-0")

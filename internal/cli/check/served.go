@@ -292,11 +292,18 @@ func endOf(batches []byte) (end record.Offset) {
 	}
 }
 
-// rewrittenWithHoles reports whether a piece's object has made way for one with holes in its offsets.
+// rewrittenWithHoles reports whether a piece's object has, or may have, made way for one with holes in its offsets.
 func (a *audit) rewrittenWithHoles(ctx context.Context, t *topic.Topic, p piece) (bool, error) {
 	roots, _, err := index.ReadRoots(ctx, a.Catalog, catalog.Latest, t.ID)
 	if err != nil {
 		return false, err
+	}
+	// One that was compacted and has then expired leaves no file to tell that.
+	if t.Config.Compacts() {
+		starts, err := a.index.Starts(ctx, roots[0])
+		if err != nil || starts.At(p.partition) > p.first {
+			return true, err
+		}
 	}
 	// A run is never split between files, so one has all of the piece.
 	files, err := a.index.Locate(ctx, roots[0], p.partition, p.first, 1)
