@@ -79,5 +79,9 @@ func TestATableLoadsWhenAnOutsideEtcdHasJustFilled(t *testing.T) {
 }
 
 func TestASequencerWithoutTheCatalogIsReplacedThoughTheCatalogIsSlow(t *testing.T) {
-	play(t, "core/slow-catalog", "--hiccups")
+	play(t, "core/slow-catalog")
+}
+
+func TestAZoneWritesThoughItsBrokerIsCutOffAndTheCatalogIsSlow(t *testing.T) {
+	play(t, "core/slow-knock")
 }

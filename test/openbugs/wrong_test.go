@@ -101,3 +101,7 @@ func TestRollingForwardRepeatsNoSchemaID(t *testing.T) {
 func TestARepairBringsNoDeletedKeyBack(t *testing.T) {
 	play(t, "operator/revived_key.py")
 }
+
+func TestAnOutsideEtcdThatIsPutBackMemberByMemberGivesNoOldAnswer(t *testing.T) {
+	play(t, "operator/member_by_member.py")
+}
