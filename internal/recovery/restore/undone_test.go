@@ -1,0 +1,92 @@
+package restore
+
+// Confirmed changes that a restore undoes.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+func TestARestorePastADamagedValueUndoesNoConfirmedChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.Must(w.Topics.Grow(w.ctx, w.a.ID, 5))
+		w.record()
+		w.spoilInImages(topic.Key("a").Start)
+
+		w.restoreDespiteDamage()
+		var verdict error
+		if got := w.Topics.Current().ByName("a").Partitions; got != 5 {
+			verdict = fmt.Errorf("the topic had 5 partitions, and has %d", got)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
+func TestARestoreWithoutTheNewestImagesUndoesNoConfirmedDenial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.Must(w.users().SetPassword(w.ctx, "denied", "denied"))
+		w.Must(w.users().AddACLs(w.ctx, toRead(access.Allow, "denied", "a")))
+		w.record()
+		earlier := w.images()
+		w.Must(w.users().AddACLs(w.ctx, toRead(access.Deny, "denied", "a")))
+		w.record()
+		if w.mayRead("denied", "a") {
+			t.Fatal("the denial has no effect")
+		}
+		newest := slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })
+		w.Must(w.Store.Delete(w.ctx, newest...))
+
+		w.restoreDespiteDamage()
+		var verdict error
+		if w.mayRead("denied", "a") {
+			verdict = errors.New("the user may read the topic again")
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
+func TestATopicThatWasMadeAndDeletedAfterTheFileIsNotMadeAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		file := must(backup.Take(w.ctx, w.Catalog))
+		brief := w.Create("brief", 1)
+		w.Produce(brief)
+		w.fold(brief)
+		w.Must(w.Topics.Delete(w.ctx, brief.ID))
+		w.record()
+
+		w.restoreFromFile(file)
+		var verdict error
+		if back := w.Topics.Current().ByID(brief.ID); back != nil {
+			verdict = fmt.Errorf("the deleted topic is back as %s", back.Name)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
+func TestADeletedTopicsFilesFromBeforeARestoreAreKeptUntilTheyAreReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.Must(w.Topics.Delete(w.ctx, w.a.ID))
+		w.record()
+		w.restore()
+		before := len(w.filesOf(w.a))
+
+		w.sweepAll()
+		var verdict error
+		if left := len(w.filesOf(w.a)); left < before {
+			verdict = fmt.Errorf("%d of %d files are left", left, before)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
