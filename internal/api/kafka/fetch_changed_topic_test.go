@@ -1,0 +1,52 @@
+package kafka
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+func TestARunningConsumerNeverGetsADeletedNamesakesEvents(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c := f.dial()
+	bytesAt := func(offset int64) int {
+		asked := kmsg.FetchRequestTopic{Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, PartitionMaxBytes: 1 << 20}}}
+		req := &kmsg.FetchRequest{Version: 12, SessionEpoch: -1, MaxBytes: 1 << 20, Topics: []kmsg.FetchRequestTopic{asked}}
+		return len(ask[*kmsg.FetchResponse](c, req).Topics[0].Partitions[0].RecordBatches)
+	}
+	ask[*kmsg.ProduceResponse](c, f.produce(batchOf("a", "b")))
+	expect(t, "whether the old topic has events", bytesAt(0) > 0, true)
+	ask[*kmsg.ProduceResponse](c, f.produce(batchOf("c")))
+
+	f.recreate() // the fixture's broker has no watch, as if that were late
+	var verdict error
+	if bytesAt(2) > 0 {
+		verdict = errors.New("it gets an event of the deleted topic")
+	}
+	knownbug.Shows(t, verdict)
+}
+
+func TestEventsFromBeforeLogAppendTimeKeepTheirTimestampType(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c := f.dial()
+	ask[*kmsg.ProduceResponse](c, f.produce(batchAt(1000)))
+	setSetting(t, f, topic.TimestampType, topic.LogAppendTime)
+
+	answer := &ask[*kmsg.FetchResponse](c, f.fetch(0)).Topics[0].Partitions[0]
+	fetched, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{}, answer, kgo.DefaultDecompressor(), nil)
+	if len(fetched.Records) != 1 {
+		t.Fatalf("got %d events: %v", len(fetched.Records), fetched.Err)
+	}
+	var verdict error
+	if fetched.Records[0].Attrs.TimestampType() != 0 {
+		verdict = errors.New("its producer's time is called LogAppendTime")
+	}
+	knownbug.Shows(t, verdict)
+}

@@ -1,0 +1,69 @@
+package tablefile
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// namedColumn returns the id of the column that engines know by a name, or 0.
+func (x *namedTable) namedColumn(name string) int {
+	shown, _ := x.layout.Shown(x.layout.Naming(progressOf(x.layout, x.files, x.outgrown)))
+	for _, c := range shown {
+		if c.Name == name {
+			return c.ID
+		}
+	}
+	return 0
+}
+
+func TestAStrayValueIsNotNullInTheColumnOfItsName(t *testing.T) {
+	x := newNamedTable(t).fold(`{"id":17}`).fold(`{"id":"A-18"}`).backfill()
+	var verdict error
+	if id := x.namedColumn("id"); id != 0 {
+		if got := spellColumn(readRows(t, x.files[1].data)[0], id); strings.HasPrefix(got, "null") {
+			verdict = errors.New("the id A-18 is null")
+		}
+	}
+	knownbug.Shows(t, verdict)
+}
+
+func TestAFieldsNameReturnsWhateverTypesItHasHad(t *testing.T) {
+	for name, c := range map[string]struct{ first, older, second, newer string }{
+		"bytes beside numbers": {`"int"`, "\x0e", `"bytes"`, "\x02\xff"},
+		"two units":            {`{"type":"int","logicalType":"time-millis"}`, "\x0e", `{"type":"long","logicalType":"time-micros"}`, "\x0e"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x := newNamedTable(t, avroField("n", c.first)).fold("\x01" + c.older).register(avroField("n", c.second)).fold("\x02" + c.newer)
+			var verdict error
+			if x.backfill().namedColumn("n") == 0 {
+				verdict = errors.New("no column has the name after the backfill")
+			}
+			knownbug.Shows(t, verdict)
+		})
+	}
+}
+
+func TestABitThatMovesANestedNullFailsTheFile(t *testing.T) {
+	layout := layoutOf(t, shred.Schema{ID: 1, Type: shred.JSON, Text: `{"properties":{"payer":{"properties":{"city":{"type":"string"}}}}}`})
+	var events []Event
+	for i, value := range []string{`{"payer":{"city":"Oslo"}}`, `{"payer":null}`} {
+		events = append(events, Event{Offset: record.Offset(i), CommitMillis: 1.8e12, Record: record.Record{Value: []byte(value)}})
+	}
+	w := filled(t, layout, events)
+	city := &w.file.vectors[len(w.file.vectors)-1]
+	if city.Leaf.Name != "city" || city.Def[1] != 0 {
+		t.Fatalf("the last column is %s, with levels %v", city.Leaf.Name, city.Def)
+	}
+	city.Def[1] ^= 1
+
+	var verdict error
+	if _, _, err := w.Finish(); err == nil {
+		verdict = errors.New("the file is written, and in it a payer that is null is a struct")
+	}
+	knownbug.Shows(t, verdict)
+}

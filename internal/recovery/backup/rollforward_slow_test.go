@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// A listing needs every node of the store.
+func TestACatalogThatHasRestartedIsUsedWhileListingsHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.restart(s.catalog)
+		store := objstore.NewFaulty(s.store, 1)
+		member := must(s.startOn(s.catalog, store)).cfg.Cluster
+		readAfterARestart := func() error {
+			s.restart(s.catalog)
+			ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+			defer cancel()
+			_, err := member.Catalog().Read(ctx, catalog.Latest, lane.Band(0).NewestEntry())
+			return err
+		}
+		must(0, readAfterARestart())
+
+		store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
+			if call.Op == objstore.OpList {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return do()
+		})
+		knownbug.Shows(t, readAfterARestart())
+	})
+}
+
+// Only compactors raise the horizon.
+func TestRollingForwardWithoutCompactorsSkipsTheSegmentsThatImagesCover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segments = 180
+		c := newScene(t).newClaimer(0)
+		for range segments {
+			c.commit(c.claim())
+		}
+		must(0, c.node.Record(c.ctx))
+		time.Sleep(3 * time.Hour)
+		must(0, c.node.Record(c.ctx))
+
+		var reads atomic.Int64
+		store := objstore.NewFaulty(c.store, 1)
+		store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+			if call.Op == objstore.OpGet && strings.HasPrefix(call.Name, segment.Folder) {
+				reads.Add(1)
+			}
+			return do()
+		})
+		must(c.startOn(c.catalog, store))
+		var verdict error
+		if reads.Load() >= segments {
+			verdict = fmt.Errorf("a start makes %d reads of %d segments that are three hours old", reads.Load(), segments)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}

@@ -1,0 +1,36 @@
+package ingest_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/state/claims"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+func TestNoRestoreAdoptsASegmentThatChangedInMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, armed := newRig(t), new(bool)
+		b := r.start(1, func(c *settings) { c.Store = flippingStore{c.Store, armed} })
+		orders := b.create("orders", 1)
+		expect(t, b.produce(event(orders, 0, 7, 0)), 0, nil)
+		id, _ := orders.Place(0)
+		entries := must(lane.Log{Catalog: r.catalog}.ReadBand(t.Context(), id.Band())).Entries
+		newest := entries[len(entries)-1]
+
+		*armed = true
+		expect(t, b.produce(event(orders, 0, 7, 1)), -1, ingest.ErrUnknown)
+
+		// The newest image is from before that batch.
+		image := claims.Anchor{Era: cluster.Era(newest.Era), Heads: map[lane.Band]claims.Head{id.Band(): claims.HeadOf(newest)}}
+		var verdict error
+		if sequel := must(claims.Follow(t.Context(), r.store, image)).Bands[id.Band()]; sequel != nil && len(sequel.Entries) > 0 {
+			verdict = fmt.Errorf("the bucket has a sound claim on %s, which is damaged", sequel.Entries[0].Object())
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
