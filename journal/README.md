@@ -234,4 +234,5 @@ These pages stood in the manual, and are kept whole. [the-manual](the-manual.md)
 | [runs-promises](runs-promises.md) | How each promise is seen from outside, and its status before format level 4 |
 | [promise-check-on-claims](promise-check-on-claims.md) | The promises, checked from outside on the write path with claims |
 | [cost-of-the-level-5-fixes](cost-of-the-level-5-fixes.md) | The main job before and after those fixes |
+| [sightings-without-a-test](sightings-without-a-test.md) | Open faults and leads that have no test |
 | [runs-other](runs-other.md) | Slow nodes, a week-old table, the console, and the README's earlier figures |

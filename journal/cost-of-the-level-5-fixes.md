@@ -15,4 +15,6 @@ Several fixes add work to the main path: a claim says how far its band is commit
 
 No loss of speed shows. Nor does a gain: the CPU follows how many segments a run happens to write. The largest broker took about 5% more memory, and tables under 1% more room.
 
+With faults, nine brokers in three zones carried 30,000 events a second for 100 s, through ten kills and pauses of brokers, compactors and catalog members. All 3,000,000 events were acknowledged, and in their tables. The p99 was 1.9 s, on a busy machine.
+
 **Not measured:** TLS and logins, replays, `live` at scale, and the full fleet.

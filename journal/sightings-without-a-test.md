@@ -1,0 +1,36 @@
+# Open faults and leads that have no test
+
+The [known issues](../docs/reference/known-issues.md) each have a test. These have none yet, so they are not on that list. None is known to be fixed.
+
+## Seen, and not explained
+
+| What | How often |
+|---|---|
+| After a restore under load, a static member held four partitions for 80 s, read one, and never got 12,045 events (promise 30) | Once, on seed 91427 of the outside check, on a starved machine |
+| A librdkafka group of KIP-848 lacked 1,765 of 6,752 events 90 s after the faults had ended. One of its topics kept being made anew | Once in 21 groups |
+| A librdkafka member got offsets 0 and 1 again after committing 1,822 | Once, in [the work that is set aside](work-set-aside.md). Not in 2,800 resumptions of `8a7b0f77` |
+| Order broke after an accepted loss | Once |
+| A band took no write for 45 s while its sequencer was paused. Nothing was acknowledged for 90 s after a restore | Once each, before the present rules of takeover |
+| In an upgrade, a KafkaJS consumer ended in silence, and sends of KafkaJS and Sarama failed | A few times, on starved machines |
+| A healthy, idle cluster had a p99 of 11.9 s. At the peak, one event waited 28 s | Once each |
+| Idempotent Java 1.1 and 2.0 producers got `OUT_OF_ORDER_SEQUENCE_NUMBER` after 40 s without the store | 5 of 8, in one run |
+| Unframed Protobuf of an older producer was cut with no `_kafka_error`, after a field went from int64 to int32, or from repeated to single | Once |
+
+## Tests that failed on a starved machine
+
+In one whole run the load was over 200, and the host took half of the cores. These failed there, and no other cause was found: `TestAReplayGoesToASpareAndBackAndOutlivesTheSpare`, `TestEnginesReadASecuredClusterAsAnOrdinaryUser`,
+`TestAHealthyClusterAndACleanStopLogNoWarning`, `TestEveryKafkaAPIRefusesStrangersAndUsersWithoutRights`, `TestDebeziumFollowsPostgresThroughAKilledBrokerAndANewTable`, `TestAHoarderIsRefusedAndOthersGoOn`,
+`TestNoDamageReachesAClientOrATable` (no round of probes was answered in 90 s) and `TestKafkaJSSetsEveryOffsetThoughItsCoordinatorIsStopped` (its member had not left).
+
+## Understood
+
+- With a slow store, a Produce can be acknowledged up to 8 s after its right was revoked, where promise 58 says five. Lent keys outlive a revocation by 15 minutes.
+- Readers of `__consumer_offsets` see all groups' and topics' names. A client that makes its connections look slow bears on avoiding a broker.
+- A restore from an old file only salvages the unfolded events of newer topics and partitions, and calls compacted offsets lost. With a very short grace period it [might take a claim that was cut](bug-restore-from-an-old-file-loses-the-tail.md).
+- An idle cluster notices lost backups only after five minutes, and `tarn check` does not report them.
+- A gRPC proxy before an outside etcd can hide a quick put-back. A group's generation can repeat after a put-back.
+- One broker that is cut off from its peers delays everybody by seconds. A damaged entry stops an upgrade inside its pause.
+- Deleted rows stay in SQL for hours in a table of terabytes. Above 85% of the catalog's quota, DeleteRecords is refused.
+- A slow consumer that reconnects for every fetch may never get a partition's backlog.
+- PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
+- `TARN_FROM`, which is meant for `tarn schema import`, also sets `--from` of `consume` and `restore`, whose errors then print its password.
