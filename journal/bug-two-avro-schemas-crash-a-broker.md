@@ -10,7 +10,7 @@ Parsing had bounds, and so had the comparison of JSON Schemas. This one had none
 **Fix.** It counts its depth, and the types, fields, symbols and aliases that it looks at, with long names as several. Beyond 50,000 or a million, the schemas are "too intricate to compare", and count as incompatible.
 A message has only the last 64 steps of its path, which could otherwise take gigabytes. The comparison of Protobuf has no such fault: it visits each of the writer's messages once.
 
-**What the first fix missed.** Independent testing of it put a type with 10,000 aliases into 1,500 unions. Each union got an index of them all, which nothing counted, and a broker of 512 MiB reached 1.6 GB. `TestAliasesInManyUnionsTakeBoundedWork` shows that.
+**What the first fix missed.** Independent testing of it put a type with 10,000 aliases into 1,500 unions. Each union got an index of them all, which nothing counted, and a broker of 512 MiB reached 1.6 GB. `TestAliasesInManyUnionsTakeBoundedWork` shows that. Counting each alias once still allowed 273 MiB, so it counts four times.
 
 **Cost.** Compatible schemas that meet in over about 16,000 nested pairs of records are refused. A schema of 1,800 records still passes against its like.
 

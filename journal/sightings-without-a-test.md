@@ -8,7 +8,7 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 |---|---|
 | After a restore under load, a static member held four partitions for 80 s, read one, and never got 12,045 events (promise 30) | Once, on seed 91427 of the outside check, on a starved machine |
 | A librdkafka group of KIP-848 lacked 1,765 of 6,752 events 90 s after the faults had ended. One of its topics kept being made anew | Once in 21 groups |
-| A librdkafka member got offsets 0 and 1 again after committing 1,822 | Once, in [the work that is set aside](work-set-aside.md). Not in 2,800 resumptions of `8a7b0f77` |
+| A librdkafka member got offsets 0 and 1 again after committing 1,822, and went on from there 0.3 s later | Once, in [the work that is set aside](work-set-aside.md). Not in 2,800 resumptions of `8a7b0f77` |
 | Order broke after an accepted loss | Once |
 | A band took no write for 45 s while its sequencer was paused. Nothing was acknowledged for 90 s after a restore | Once each, before the present rules of takeover |
 | In an upgrade, a KafkaJS consumer ended in silence, and sends of KafkaJS and Sarama failed | A few times, on starved machines |
@@ -32,5 +32,7 @@ In one whole run the load was over 200, and the host took half of the cores. The
 - One broker that is cut off from its peers delays everybody by seconds. A damaged entry stops an upgrade inside its pause.
 - Deleted rows stay in SQL for hours in a table of terabytes. Above 85% of the catalog's quota, DeleteRecords is refused.
 - A slow consumer that reconnects for every fetch may never get a partition's backlog.
+- The largest requests take a small broker past its memory. A member of an outside etcd that has an old disk votes.
+- In the work that is set aside, a lost zone took about 70 s, a capped link delayed everybody, and by reading an old broker that sleeps through an upgrade and a restore can give a stale end. Today's code may do the same.
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
 - `TARN_FROM`, which is meant for `tarn schema import`, also sets `--from` of `consume` and `restore`, whose errors then print its password.

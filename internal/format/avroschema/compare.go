@@ -15,6 +15,8 @@ const (
 	maxCompareWork = 1_000_000
 	// nameBytesPerWork makes a long name count as several.
 	nameBytesPerWork = 64
+	// indexEntryWork is added for an alias in a union's index, which is kept and not only looked at.
+	indexEntryWork = 3
 	// maxPathSteps is how much of the way to a problem its message has.
 	maxPathSteps = 64
 )
@@ -184,6 +186,7 @@ func (c *comparison) branchFor(union, writer *Type) *Type {
 		index = map[string][]*Type{}
 		for _, branch := range union.branches {
 			branch = branch.resolved()
+			c.work += indexEntryWork * len(branch.aliases)
 			if !c.spend(branch.name, branch.aliases...) {
 				return nil // CanRead says why
 			}
