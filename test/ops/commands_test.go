@@ -19,7 +19,7 @@ func TestBashCompletesCommandsFlagsAndChoices(t *testing.T) {
 	// Runs what the script registers, as bash does at a tab.
 	const tab = `source <(tarn completion bash); [[ $(complete -p tarn) =~ -C\ \'?([a-z]+) ]] && COMP_LINE=$1 ${BASH_REMATCH[1]}`
 	for line, want := range map[string]string{
-		"tarn co":                   "compactor completion consume",
+		"tarn co":                   "compactor compare completion consume",
 		"tarn topic de":             "delete describe",
 		"tarn broker --s3-b":        "--s3-bucket",
 		"tarn up --store-profile s": "spells standard storm",

@@ -113,8 +113,15 @@ func (r *Router) watch(ctx context.Context, w monitoredPeer) {
 func (r *Router) takeOut(ctx context.Context, w monitoredPeer) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeOutTimeout)
 	defer cancel()
+	// The other's announcement is what tells a broker that has been out that it was away: see noteLapse.
+	// So only one that is listed, and knows it, may remove that.
+	own := r.news.Load().announced[r.cfg.Self]
+	if own == 0 {
+		return
+	}
 	key := brokerKey(w.ID)
-	if r.commit(ctx, []catalog.Cond{catalog.Unchanged(key, w.revision)}, catalog.Delete(catalog.Key(key))) == nil {
+	asKnown := []catalog.Cond{catalog.Unchanged(key, w.revision), catalog.Unchanged(brokerKey(r.cfg.Self.ID), own)}
+	if r.commit(ctx, asKnown, catalog.Delete(catalog.Key(key))) == nil {
 		r.cfg.Logger.Info("a broker refuses connections; took it out of the routing", "broker", w.ID)
 	}
 }
