@@ -1,14 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/cli/check"
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -19,8 +24,22 @@ type moveCmd struct {
 	// Lets a cluster leave a bucket that has lost objects, or that is gone; there is no measured gain. Off because an
 	// unfinished copy looks just the same. Turn it on if the old bucket lacks them too. See journal/bucket-move.md.
 	AcceptMissing bool `env:"-" help:"Move although objects are missing or damaged, because the old bucket lacks them too. Run tarn repair afterwards."`
+
+	OldS3Endpoint string `name:"old-s3-endpoint" env:"-" placeholder:"URL" help:"Endpoint of the old bucket, if it is not at an address that the nodes used. Other keys than the new bucket's come from TARN_OLD_S3_ACCESS_KEY and TARN_OLD_S3_SECRET_KEY."`
+	OldS3Bucket   string `name:"old-s3-bucket" env:"-" placeholder:"NAME" help:"Its name there, if not the new bucket's."`
+	OldS3Region   string `name:"old-s3-region" env:"-" placeholder:"REGION" help:"Its region, if not the new bucket's."`
 	durableFlags
 }
+
+const (
+	oldAccessKeyVariable = "TARN_OLD_S3_ACCESS_KEY"
+	oldSecretKeyVariable = "TARN_OLD_S3_SECRET_KEY"
+
+	// retireTimeout is what a move loses if the old address is dead.
+	retireTimeout = 15 * time.Second
+	// maxOldAddresses is how many are tried. A cluster with a proxy beside each node has hundreds.
+	maxOldAddresses = 16
+)
 
 func (c *moveCmd) Help() string {
 	return "Stop all brokers and compactors, and leave the catalog running. Copy the bucket, and give this command the copy's address. " +
@@ -35,17 +54,13 @@ func (c *moveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		} else if err != nil {
 			return err
 		}
-		err = backup.Move(ctx, member, store, func(ctx context.Context) error {
-			log.Info("looking for every object that the catalog names")
-			audit, err := check.Run(ctx, check.Config{Catalog: cat, Store: store, Bucket: c.S3Bucket, Depth: check.Names})
-			if err != nil || audit.Violations == 0 {
-				return err
-			}
-			fmt.Fprint(os.Stderr, audit.Summary())
-			if c.AcceptMissing {
-				return nil
-			}
-			return errors.New("nothing was moved, since this bucket is not whole; finish the copy, or give --accept-missing if the old bucket is no better")
+		err = backup.Move(ctx, member, backup.MoveConfig{
+			Store: store, Bucket: c.S3Bucket, Logger: log,
+			Find: func(ctx context.Context) error {
+				log.Info("looking for every object that the catalog names")
+				return c.findObjects(ctx, cat, store)
+			},
+			Retire: c.retire,
 		})
 		if err != nil {
 			return err
@@ -53,4 +68,82 @@ func (c *moveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		fmt.Printf("the cluster's bucket is now at %s; start the nodes with that address\n", strings.Join(store.Addresses(), ", "))
 		return nil
 	})
+}
+
+func (c *moveCmd) findObjects(ctx context.Context, cat catalog.Catalog, store objstore.Store) error {
+	audit, err := check.Run(ctx, check.Config{Catalog: cat, Store: store, Depth: check.Names})
+	if err != nil || audit.Violations == 0 {
+		return err
+	}
+	fmt.Fprint(os.Stderr, audit.Summary())
+	if c.AcceptMissing {
+		return nil
+	}
+	return errors.New("nothing was moved, since this bucket is not whole; finish the copy, or give --accept-missing if the old bucket is no better")
+}
+
+// retire marks the old bucket. Unless the operator has said how to reach that, it may well be gone, which must not prevent a move.
+func (c *moveCmd) retire(ctx context.Context, move cluster.Move) error {
+	err := retireAny(ctx, move, c.waysToOriginal(move.From))
+	if err == nil {
+		return nil
+	}
+	if cmp.Or(c.OldS3Endpoint, c.OldS3Bucket, c.OldS3Region, os.Getenv(oldAccessKeyVariable)) != "" {
+		return fmt.Errorf("marking the old bucket: %w", err)
+	}
+	fmt.Fprintf(os.Stderr, "THE OLD BUCKET IS NOT MARKED, so `tarn restore` would take it for the cluster's: %v\n"+
+		"If it still exists, delete it, or run this again with --old-s3-endpoint and --old-s3-bucket before you start the nodes.\n", err)
+	return nil
+}
+
+// retireAny tries all ways at once, and succeeds if one does.
+func retireAny(ctx context.Context, move cluster.Move, ways []objstore.S3Config) error {
+	if len(ways) == 0 {
+		return errors.New("the catalog does not have its address")
+	}
+	ctx, cancel := context.WithTimeout(ctx, retireTimeout)
+	defer cancel()
+	errs := make([]error, len(ways))
+	var tries sync.WaitGroup
+	for i, way := range ways {
+		tries.Go(func() {
+			original, err := objstore.NewS3(ctx, way)
+			if err == nil {
+				err = move.Retire(ctx, original)
+			}
+			if err != nil {
+				errs[i] = fmt.Errorf("bucket %s %s: %w", way.Bucket, way.Endpoints, err)
+				return
+			}
+			cancel()
+		})
+	}
+	tries.Wait()
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return errors.Join(errs...)
+}
+
+// waysToOriginal returns the settings that may lead to the old bucket. What neither flags nor addresses tell is as for the new one.
+func (c *moveCmd) waysToOriginal(addresses []string) (ways []objstore.S3Config) {
+	old := c.settings()
+	old.Region = cmp.Or(c.OldS3Region, old.Region)
+	if key := os.Getenv(oldAccessKeyVariable); key != "" {
+		old.AccessKey = key
+		old.SecretKey = os.Getenv(oldSecretKeyVariable)
+	}
+	if c.OldS3Endpoint != "" {
+		old.Endpoints = []string{c.OldS3Endpoint}
+	}
+	if c.OldS3Endpoint != "" || c.OldS3Bucket != "" {
+		old.Bucket = cmp.Or(c.OldS3Bucket, old.Bucket)
+		return []objstore.S3Config{old}
+	}
+	for _, address := range addresses[max(0, len(addresses)-maxOldAddresses):] {
+		if !strings.HasPrefix(address, up.StoreAlias+"/") {
+			ways = append(ways, old.At(address)...)
+		}
+	}
+	return ways
 }

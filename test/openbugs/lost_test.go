@@ -2,10 +2,6 @@ package openbugs
 
 import "testing"
 
-func TestARestoreRefusesTheBucketFromBeforeAMove(t *testing.T) {
-	play(t, "operator/restore_from_original.py")
-}
-
 func TestOffsetsOfANewestSegmentThatIsLostWithTheCatalogAreNotGivenOutAgain(t *testing.T) {
 	play(t, "operator/newest_segment.py")
 }

@@ -14,10 +14,6 @@ func TestARetryIsStoredOnceAfterARestoreThatMadeAHole(t *testing.T) {
 	play(t, "operator/forgotten_producer.py")
 }
 
-func TestAMoveTakesAWholeCopyWithAnotherName(t *testing.T) {
-	play(t, "operator/move_to_new_name.py")
-}
-
 func TestADenialCoversSalvagedEvents(t *testing.T) {
 	play(t, "operator/salvage_bypasses_denial.py")
 }

@@ -25,8 +25,9 @@ func TestACopyOfTheBucketIsUsedOnlyAfterAMoveThatFindsEveryObject(t *testing.T) 
 	harness.Must(t, feed.Send(100))
 	c.Drain("broker-0")
 
-	// The copy is in a store of its own, and lacks the first table file or what that was merged into.
+	// The copy has another name and a store of its own, and lacks the first table file or what that was merged into.
 	target := info.S3
+	target.Bucket = "elsewhere"
 	target.Endpoint = fmt.Sprint("http://127.0.0.1:", harness.FreePort(t))
 	target.Endpoints = []string{target.Endpoint}
 	command := func(args ...string) *exec.Cmd {
@@ -35,9 +36,9 @@ func TestACopyOfTheBucketIsUsedOnlyAfterAMoveThatFindsEveryObject(t *testing.T) 
 		return cmd
 	}
 	onCopy := func(args ...string) *exec.Cmd {
-		return command(append(args, "--catalog", strings.Join(info.Catalog, ","), "--s3-endpoint", target.Endpoint)...)
+		return command(append(args, "--catalog", strings.Join(info.Catalog, ","), "--s3-endpoint", target.Endpoint, "--s3-bucket", target.Bucket)...)
 	}
-	store := []string{"store", "--dir", t.TempDir(), "--store-id", "copy", "--admin", "127.0.0.1:0", "--profile", "none"}
+	store := []string{"store", "--dir", t.TempDir(), "--store-id", "copy", "--admin", "127.0.0.1:0", "--profile", "none", "--bucket", target.Bucket}
 	harness.Output(t, command(append(store, "--format")...))
 	harness.Background(t, command(append(store, "--listen", strings.TrimPrefix(target.Endpoint, "http://"))...))
 	copied := must(objstore.NewS3(ctx, target.Config()))
@@ -75,6 +76,11 @@ func TestACopyOfTheBucketIsUsedOnlyAfterAMoveThatFindsEveryObject(t *testing.T) 
 		t.Error("the stream is not what was acknowledged")
 	}
 	harness.Output(t, onCopy("repair", "--dry-run"))
+	harness.Output(t, onCopy("check", "--depth", "files"))
+	restore := tool(c, "restore", "--catalog-prefix", "/empty/", "--quiet-for", "1s")
+	if said, err := restore.CombinedOutput(); err == nil || !strings.Contains(string(said), "has taken the cluster to another bucket") {
+		t.Fatalf("a restore from the original ended with %v: %s", err, said)
+	}
 	harness.Must(t, c.Up.Release("compactor-0"))
 	awaitRefusal(t, c, "compactor-0")
 

@@ -63,7 +63,7 @@ const (
 type Config struct {
 	Catalog catalog.Catalog
 	Store   objstore.Store
-	Bucket  string
+	Bucket  string      // the Store's name, or "" for a copy whose tables may still have the original's
 	Brokers []string    // for Stream only
 	Login   login.Login // of a user who may read every topic
 	Depth   Depth

@@ -38,8 +38,14 @@ func (p *pass) table(ctx context.Context, of *topic.Topic) error {
 	indexed, indexErr := confirmed(ctx, func(ctx context.Context) (inspect.Indexed, error) {
 		return inspect.Index(ctx, p.index, of, t.Root, w)
 	})
-	listed, snapshotErr := confirmed(ctx, func(ctx context.Context) (inspect.Listed, error) {
-		return inspect.Snapshots(ctx, p.snapshots, t.Root.Iceberg, w)
+	snapshots := p.snapshots
+	listed, snapshotErr := confirmed(ctx, func(ctx context.Context) (_ inspect.Listed, err error) {
+		if p.Bucket == "" {
+			if snapshots, err = snapshots.AsWritten(ctx, t.Root.Iceberg); err != nil {
+				return nil, err
+			}
+		}
+		return inspect.Snapshots(ctx, snapshots, t.Root.Iceberg, w)
 	})
 	for _, err := range []error{indexErr, snapshotErr} {
 		if err := p.judge(s, err); err != nil {
@@ -48,7 +54,7 @@ func (p *pass) table(ctx context.Context, of *topic.Topic) error {
 	}
 	if indexErr == nil && snapshotErr == nil {
 		inspect.Match(indexed, listed, w)
-		ranges := func(ctx context.Context) error { return inspect.Ranges(ctx, p.snapshots, t.Root.Iceberg, indexed, w) }
+		ranges := func(ctx context.Context) error { return inspect.Ranges(ctx, snapshots, t.Root.Iceberg, indexed, w) }
 		if err := p.judge(s, inspect.Confirm(ctx, ranges)); err != nil {
 			return err
 		}

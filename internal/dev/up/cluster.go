@@ -232,12 +232,15 @@ func (c *Cluster) end(sig os.Signal, order [][]Role) {
 	})
 }
 
+// StoreAlias stands for the stand-in store on any port. It is no host's name.
+const StoreAlias = "tarn-up"
+
 // storeAliases returns the names that the store has whichever way a node reaches it.
 // The stand-in is in the cluster's own folder, so on other ports it is still the same.
 func (c *Cluster) storeAliases() []string {
 	aliases := slices.Clone(c.info.S3.Endpoints)
 	if len(c.info.Role(Store)) > 0 {
-		aliases = append(aliases, "tarn-up")
+		aliases = append(aliases, StoreAlias)
 	}
 	return aliases
 }

@@ -42,6 +42,12 @@ func (b Bucket) Object(url string) (string, error) {
 	return object, nil
 }
 
+// BucketOf returns the bucket of a URL.
+func BucketOf(url string) Bucket {
+	name, _, _ := strings.Cut(strings.TrimPrefix(url, "s3://"), "/")
+	return Bucket(name)
+}
+
 // A DataFile is a table file, as a manifest describes it. Its rows are sorted
 // by partition and offset, and were all committed in one Hour, unless that is AnyHour.
 type DataFile struct {

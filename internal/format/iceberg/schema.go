@@ -109,6 +109,23 @@ func (m *Metadata) CurrentSchema() (Schema, error) {
 	return Schema{}, fmt.Errorf("iceberg: the metadata lacks its current schema, %d", m.SchemaID)
 }
 
+// SchemaOfManifest returns the one that EncodeManifest was given.
+func SchemaOfManifest(data []byte) (Schema, error) {
+	f, err := checkFrame(data)
+	if err != nil {
+		return Schema{}, corrupt("manifest", err)
+	}
+	root := schemaJSON{SchemaID: new(int)}
+	if err := json.Unmarshal([]byte(f.header["schema"]), &root); err != nil || root.SchemaID == nil {
+		return Schema{}, corrupt("the schema of a manifest", err)
+	}
+	table, err := columnOf(fieldJSON{Type: root})
+	if err != nil {
+		return Schema{}, corrupt("the schema of a manifest", err)
+	}
+	return Schema{ID: *root.SchemaID, Columns: table.Children}, nil
+}
+
 // columnOf undoes typeOf.
 func columnOf(f fieldJSON) (column.Column, error) {
 	c := column.Column{ID: f.ID, Name: f.Name, Required: f.Required}

@@ -4,9 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"strings"
 
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -14,12 +22,25 @@ import (
 // ErrStillWriting refuses a move, because the copy cannot be complete.
 var ErrStillWriting = errors.New("a node is still working with the old bucket; stop all brokers and compactors, bring the copy up to date, and try again")
 
-// Move makes a visitor's bucket the cluster's own. find must fail unless that has every
-// object that the catalog names. After any error Move may be called again.
+// maxParallelRelocations is low because each makes many requests at once.
+const maxParallelRelocations = 8
+
+// MoveConfig is what Move needs.
+type MoveConfig struct {
+	Store  objstore.Store
+	Bucket string // the Store's name
+	// Find must fail unless the Store has every object that the catalog names.
+	Find func(context.Context) error
+	// Retire calls Move.Retire on the original, if it can reach that.
+	Retire func(context.Context, cluster.Move) error
+	Logger *slog.Logger
+}
+
+// Move makes a visitor's bucket the cluster's own. After any error Move may be called again.
 //
-// It does not trust that the nodes are stopped. If one has named an object since find
+// It does not trust that the nodes are stopped. If one has named an object since Find
 // began, nothing is moved. One that tries afterwards is fenced.
-func Move(ctx context.Context, c *cluster.Cluster, store objstore.Store, find func(context.Context) error) error {
+func Move(ctx context.Context, c *cluster.Cluster, cfg MoveConfig) error {
 	if c.ReadOnly() {
 		return fmt.Errorf("accepting a restore chooses its bucket, so there is nothing to move yet: %w", cluster.ErrReadOnly)
 	}
@@ -32,11 +53,11 @@ func Move(ctx context.Context, c *cluster.Cluster, store objstore.Store, find fu
 	if err != nil {
 		return err
 	}
-	if err := find(ctx); err != nil {
+	if err := cfg.Find(ctx); err != nil {
 		return err
 	}
 	// The catalog names no Image, so the copy may lack those that a restore would need.
-	if _, _, err := Save(ctx, c, store); err != nil {
+	if _, _, err := Save(ctx, c, cfg.Store); err != nil {
 		return fmt.Errorf("backing up the catalog into the new bucket: %w", err)
 	}
 
@@ -45,9 +66,62 @@ func Move(ctx context.Context, c *cluster.Cluster, store objstore.Store, find fu
 	for _, naming := range []catalog.Range{catalog.Key(entriesCursorKey), entryKeys, checkpointKeys, tableKeys, catalog.Prefix(index.ProposalPrefix)} {
 		unchanged = append(unchanged, catalog.UnwrittenAfter(naming, before.Revision))
 	}
-	err = c.Move(ctx, unchanged)
+	move, err := c.BeginMove(ctx, unchanged)
 	if errors.Is(err, catalog.ErrConflict) {
 		return ErrStillWriting
 	}
+	if err == nil {
+		err = finishMove(ctx, c, cfg, move)
+	}
+	if err != nil {
+		return fmt.Errorf("the move is not complete, and must be run again: %w", err)
+	}
+	return nil
+}
+
+func finishMove(ctx context.Context, c *cluster.Cluster, cfg MoveConfig, move cluster.Move) error {
+	view, err := c.Catalog().Read(ctx, catalog.Latest, tableKeys)
+	if err != nil {
+		return err
+	}
+	work, working := errgroup.WithContext(ctx)
+	work.SetLimit(maxParallelRelocations)
+	for _, item := range view.Ranges[0] {
+		work.Go(func() error {
+			err := relocate(working, c, cfg, item)
+			if errors.Is(err, snapshot.ErrDamaged) || damage.Is(err) {
+				// Find has let it pass, so the topic is deleted or the operator has accepted that.
+				cfg.Logger.Warn("a table's metadata is damaged; run `tarn repair`", "key", item.Key, "error", err)
+				return nil
+			}
+			return err
+		})
+	}
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	if err := cfg.Retire(ctx, move); err != nil {
+		return err
+	}
+	return move.Finish(ctx)
+}
+
+// relocate gives the new bucket's name to the table whose root is in item.
+func relocate(ctx context.Context, c *cluster.Cluster, cfg MoveConfig, item catalog.Item) error {
+	id, err := uuid.Parse(strings.TrimPrefix(item.Key, index.RootPrefix))
+	if err != nil {
+		return fmt.Errorf("%w: %w", envelope.ErrCorrupt, err)
+	}
+	root, err := index.DecodeRoot(item)
+	if err != nil {
+		return err
+	}
+	oldest, next := c.Generation(), *root
+	writer := snapshot.NewWriter(snapshot.Config{Store: cfg.Store, Bucket: cfg.Bucket, Cluster: c}, id)
+	next.Iceberg, err = writer.Relocate(ctx, root.Iceberg)
+	if err != nil || next.Iceberg.Metadata == root.Iceberg.Metadata {
+		return err
+	}
+	_, err = c.Commit(ctx, oldest, root.Swap(id, &next, nil))
 	return err
 }

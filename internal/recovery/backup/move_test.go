@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,7 +58,15 @@ func (s *scene) wantRefused(copied objstore.Store, first *node) {
 
 // moveTo moves the cluster to a bucket in which all objects are taken to be found.
 func (s *scene) moveTo(cat catalog.Catalog, store objstore.Store) error {
-	return Move(s.ctx, must(Visit(s.ctx, cat, store)), store, func(context.Context) error { return nil })
+	return Move(s.ctx, must(Visit(s.ctx, cat, store)), s.moveConfig(store))
+}
+
+func (s *scene) moveConfig(to objstore.Store) MoveConfig {
+	return MoveConfig{
+		Store: to, Logger: quiet,
+		Find:   func(context.Context) error { return nil },
+		Retire: func(ctx context.Context, move cluster.Move) error { return move.Retire(ctx, s.store) },
+	}
 }
 
 // storeNewestSegments keeps the bucket from passing for an old copy, as it does after append until the next image.
@@ -191,7 +200,9 @@ func TestAMoveThatDoesNotFindEveryObjectChangesNothing(t *testing.T) {
 		s := newScene(t)
 		first, copied := s.besideACopy()
 		missing := errors.New("an object is missing")
-		if err := Move(s.ctx, must(Visit(s.ctx, s.catalog, copied)), copied, func(context.Context) error { return missing }); !errors.Is(err, missing) {
+		cfg := s.moveConfig(copied)
+		cfg.Find = func(context.Context) error { return missing }
+		if err := Move(s.ctx, must(Visit(s.ctx, s.catalog, copied)), cfg); !errors.Is(err, missing) {
 			t.Error(err)
 		}
 		s.wantRefused(copied, first)
@@ -269,5 +280,27 @@ func TestANodeStartsOnAFullStoreOnlyIfThatIsItsOwn(t *testing.T) {
 		}
 		s.wantRefused(full(copied), first)
 		must(s.startOn(s.catalog, full(s.store)))
+	})
+}
+
+func TestAMoveThatIsCutShortStartsNoNodeAndStillKnowsTheOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		_, copied := s.besideACopy()
+		for _, outcome := range []error{errors.New("killed"), nil} {
+			cfg := s.moveConfig(copied)
+			cfg.Retire = func(_ context.Context, move cluster.Move) error {
+				if !slices.Equal(move.From, s.store.Addresses()) {
+					t.Errorf("the original is said to be at %q", move.From)
+				}
+				return outcome
+			}
+			if err := Move(s.ctx, must(Visit(s.ctx, s.catalog, copied)), cfg); !errors.Is(err, outcome) {
+				t.Fatal(err)
+			}
+			if _, err := s.startOn(s.catalog, copied); (err == nil) != (outcome == nil) {
+				t.Errorf("the move ended with %v, and a node's start with %v", outcome, err)
+			}
+		}
 	})
 }

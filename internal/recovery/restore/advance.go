@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -138,4 +139,30 @@ func (b *builder) takeAdvance(t *table, advanced repair.Advanced) {
 			l.Ends[slot] = t.folded[partition]
 		}
 	}
+}
+
+// relocateTables is for a bucket that is a copy with another name, or that was moved after its last image.
+func (b *builder) relocateTables(ctx context.Context) error {
+	if b.cfg.Bucket == "" {
+		return nil
+	}
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(maxParallel)
+	for _, t := range b.tables {
+		work.Go(func() error {
+			root := *t.root
+			writer := snapshot.NewWriter(snapshot.Config{Store: b.store, Bucket: b.cfg.Bucket, Cluster: b.epoch.Namer()}, t.ID)
+			relocated, err := writer.Relocate(ctx, root.Iceberg)
+			if errors.Is(err, snapshot.ErrDamaged) {
+				return nil // a compactor rebuilds it, as in any bucket
+			}
+			if err != nil || relocated.Metadata == root.Iceberg.Metadata {
+				return err
+			}
+			root.Iceberg = relocated
+			t.root = &root
+			return b.write(ctx, catalog.Put(index.RootKey(t.ID), root.Encode()))
+		})
+	}
+	return work.Wait()
 }

@@ -122,7 +122,7 @@ func build(ctx context.Context, cfg Config, store objstore.Store, epoch cluster.
 		// What the bucket has beyond that.
 		b.readStrayFiles, b.noteFarFiles, b.settleStranded, b.revive, b.noteFiledEnds, b.readStrayStarts, b.readStrayBlocks,
 		// The result.
-		b.advanceTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.stageBands, b.limitStarts, b.carryGroups,
+		b.advanceTables, b.relocateTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.stageBands, b.limitStarts, b.carryGroups,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,7 +18,7 @@ import (
 //
 //   - It is the first, in a cluster that is new, just restored, or just upgraded.
 //   - A running node has made a mark, and that has appeared at the address. See knock.go.
-//   - An operator has moved the cluster there, which replaces all others. See Move.
+//   - An operator has moved the cluster there, which replaces all others. See move.go.
 const (
 	addressesKey = prefix + "addresses"
 	// MoveKey is rewritten whenever some addresses may have ceased to be the bucket's. Every commit
@@ -94,26 +93,6 @@ func (c *Cluster) listAddresses(ctx context.Context, vouched bool) error {
 			return err
 		}
 	}
-}
-
-// Move makes c's bucket the cluster's own, and has any other refused from then on. It
-// fails with ErrConflict unless unchanged holds, which is how the caller makes sure that
-// no object has been named since it found them all.
-func (c *Cluster) Move(ctx context.Context, unchanged []catalog.Cond) error {
-	seen, err := c.verify(ctx)
-	if err != nil {
-		return err
-	}
-	naming, err := c.storeMark(ctx, seen)
-	if err != nil {
-		return err
-	}
-	naming.If = append(naming.If, unchanged...)
-	naming.Then = append(naming.Then, catalog.Put(MoveKey, nil), catalog.Put(addressesKey, addressesFormat.Marshal(c.store.Addresses())))
-	// The era ends, so that no claim is committed whose segment went to the old bucket.
-	naming.Then = append(naming.Then, catalog.Put(rollingKey, []byte(rand.Text())))
-	_, err = c.Commit(ctx, NoObjects, naming)
-	return err
 }
 
 // VerifyAfterMove is Verify, if the item of MoveKey is news. What was read together

@@ -59,7 +59,7 @@ func TestDamagedAddressesVouchForNoBucketUntilAMove(t *testing.T) {
 		if err := c.Introduce(ctx); !errors.Is(err, ErrUnknownAddress) {
 			t.Error(err)
 		}
-		must(0, must(Visit(ctx, cat, store)).Move(ctx, nil))
+		must(0, must(must(Visit(ctx, cat, store)).BeginMove(ctx, nil)).Finish(ctx))
 		must(0, c.Introduce(ctx))
 	})
 }

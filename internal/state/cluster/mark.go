@@ -92,16 +92,29 @@ func parseMark(name string) (m mark, ok bool) {
 	return m, err == nil
 }
 
-func readMarks(ctx context.Context, store objstore.Store) (marks []mark, err error) {
+// readMarks returns a bucket's marks, or ErrMovedAway.
+func readMarks(ctx context.Context, store objstore.Store) ([]mark, error) {
+	marks, moved, err := listMarks(ctx, store)
+	if len(marks) > 0 && slices.ContainsFunc(moved, func(m mark) bool { return !m.isReachedBy(marks) }) {
+		return nil, ErrMovedAway
+	}
+	return marks, err
+}
+
+func listMarks(ctx context.Context, store objstore.Store) (marks, moved []mark, _ error) {
 	for object, err := range store.List(ctx, Folder) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if m, ok := parseMark(object.Name); ok {
+		name, isMoved := strings.CutPrefix(object.Name, movedFolder)
+		switch m, ok := parseMark(name); {
+		case ok && isMoved:
+			moved = append(moved, m)
+		case ok:
 			marks = append(marks, m)
 		}
 	}
-	return marks, nil
+	return marks, moved, nil
 }
 
 // lacksCopies reports whether the listing had some copies of the mark that the catalog names, but not all.

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 )
@@ -23,6 +24,26 @@ func (cfg S3Config) addresses() []string {
 		all = append(all, place+"/"+cfg.Bucket)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(all)))
+}
+
+// At returns cfg for the bucket at one of Store.Addresses, once for each scheme that this may have.
+// Keys that cfg sends only over TLS are never sent without.
+func (cfg S3Config) At(address string) []S3Config {
+	isPlain := slices.ContainsFunc(cfg.Endpoints, func(endpoint string) bool { return strings.HasPrefix(endpoint, "http://") })
+	place, bucket := path.Split(address)
+	cfg.Bucket = bucket
+	cfg.Aliases = nil
+	cfg.Endpoints = nil
+	if place == "s3://" {
+		return []S3Config{cfg}
+	}
+	secure, plain := cfg, cfg
+	secure.Endpoints = []string{"https://" + strings.TrimSuffix(place, "/")}
+	plain.Endpoints = []string{"http://" + strings.TrimSuffix(place, "/")}
+	if isPlain {
+		return []S3Config{secure, plain}
+	}
+	return []S3Config{secure}
 }
 
 // Addresses implements Store.
