@@ -143,6 +143,7 @@ func TestASegmentOfTwoBandsTakesTwoWatchesAndOneGET(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, lanes := newScene(t), []lane.ID{0, 1, 7, 15, 16, 20}
 		s.fetch(0, lanes...)
+		synctest.Wait() // a watch that began after the write would have to read it from the store
 		s.write(false, lanes...)
 		time.Sleep(maxPreloadJoinTime)
 		s.write(true, lanes...)
