@@ -236,10 +236,11 @@ func (w *Watched) all(ctx context.Context, t trial, ways ...*way) bool {
 }
 
 // Answers reports whether the store answers both a read and a write within
-// patience, or within the time that its latest answers allow.
+// patience, on top of the time that its latest answers allow. When a store turns
+// late, its quickest answers come first, so that time alone is too short.
 func (w *Watched) Answers(ctx context.Context, patience time.Duration) bool {
 	t := trial{
-		patience: func() time.Duration { return max(patience, w.answers.allowance()) },
+		patience: func() time.Duration { return min(patience+w.answers.allowance(), MaxPatience) },
 		// In a queue a later probe does not overtake an earlier one, and only lengthens the wait for everybody.
 		queuedGap: queuedProbeEvery,
 	}

@@ -142,3 +142,27 @@ func TestAStoreThatAnswersLateIsNotSilentUntilItStops(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatHasJustTurnedLateIsNotTakenForSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delay atomic.Int64
+		store := NewFaulty(NewMemory(), 1)
+		store.SetHook(func(ctx context.Context, call Call, do func() error) error {
+			if call.Op == OpPut {
+				if err := sleep(ctx, time.Duration(delay.Load())); err != nil {
+					return err
+				}
+			}
+			return do()
+		})
+		w := Watch(store)
+		delay.Store(int64(2500 * time.Millisecond))
+		if err := w.Put(t.Context(), "lucky", nil); err != nil {
+			t.Fatal(err)
+		}
+		delay.Store(int64(7 * time.Second))
+		if !w.Answers(t.Context(), Patience) {
+			t.Error("after an answer in 2.5 s, it gave up on one that takes 7 s")
+		}
+	})
+}
