@@ -109,11 +109,22 @@ func (r *Registry) conclude(remote string, s *Session, err error) (*Session, err
 
 // logFailure leaves out the user's name, since people type passwords where names belong.
 func (r *Registry) logFailure(remote string) {
-	if !r.failureLogs.Allow() {
-		r.unloggedFailures.Add(1)
-		return
+	if unlogged, ok := r.countFailure(); ok {
+		r.cfg.Logger.Warn("login failed", "remote", remote, "failures_not_logged", unlogged)
 	}
-	r.cfg.Logger.Warn("login failed", "remote", remote, "failures_not_logged", r.unloggedFailures.Swap(0))
+}
+
+// countFailure reports whether a failure may be logged, and how many before it were not.
+func (r *Registry) countFailure() (unlogged int, ok bool) {
+	r.failuresMu.Lock()
+	defer r.failuresMu.Unlock()
+	if !r.failureLogs.Allow() {
+		r.unloggedFailures++
+		return 0, false
+	}
+	unlogged = r.unloggedFailures
+	r.unloggedFailures = 0
+	return unlogged, true
 }
 
 // passwordCredential is the one that a plain password is checked against.

@@ -87,8 +87,9 @@ type Registry struct {
 	passwords passwords
 	logins    *prometheus.CounterVec
 
+	failuresMu       sync.Mutex // guards the next two
 	failureLogs      *rate.Limiter
-	unloggedFailures atomic.Int64 // since the last that was logged
+	unloggedFailures int // since the last that was logged
 }
 
 // A moment is one reading of two clocks.
