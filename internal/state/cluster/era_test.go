@@ -86,6 +86,7 @@ type member struct {
 	*Cluster
 	link   *catalog.Faulty
 	client *catalogClient
+	ended  chan error // gets what Run returned
 }
 
 func forEachFleet(t *testing.T, play func(*testing.T, *fleet)) {
@@ -113,7 +114,7 @@ func (f *fleet) start(count int) *member {
 
 func (f *fleet) startOne() {
 	ctx := f.t.Context()
-	m := &member{link: catalog.NewFaulty(f.address, 1, catalog.Faults{})}
+	m := &member{link: catalog.NewFaulty(f.address, 1, catalog.Faults{}), ended: make(chan error, 1)}
 	m.client = &catalogClient{Catalog: m.link}
 	m.Cluster = succeeded(Join(ctx, m.client, f.store))
 	m.CheckWhenInDoubt(func(context.Context) error { return nil })
@@ -124,7 +125,7 @@ func (f *fleet) startOne() {
 	succeeded(0, m.Introduce(ctx))
 
 	var running sync.WaitGroup
-	running.Go(func() { _ = m.Run(ctx) })
+	running.Go(func() { m.ended <- m.Run(ctx) })
 	f.t.Cleanup(m.link.Close)
 	f.t.Cleanup(running.Wait)
 	f.mu.Lock()
@@ -267,8 +268,15 @@ func TestNoClaimIsRolledForwardOnceARestoreHasBegun(t *testing.T) {
 			return err
 		})
 		f.restartCatalog()
-		if err := <-committed; !errors.Is(err, ErrMismatch) {
+		err := <-committed
+		if errors.Is(err, context.Canceled) {
+			err = <-m.ended // the node noticed the restore first, and stopped
+		}
+		if !errors.Is(err, ErrMismatch) {
 			t.Errorf("got %v", err)
+		}
+		if succeeded(catalog.Get(t.Context(), m.link, "entry")).Revision != 0 {
+			t.Error("the claim was committed")
 		}
 	})
 }
