@@ -16,8 +16,12 @@ import (
 func TestClientsCarryOnThroughAnUpgrade(t *testing.T) {
 	tier.Outside(t)
 	for _, client := range stockClients(t) {
-		if client.name == "sarama" {
+		// What docs/operate/upgrading.md asks of these two.
+		switch client.name {
+		case "sarama":
 			client.command = []string{installed(t, "bin/go-clients"), "sarama-through-a-pause"}
+		case "kafka-python":
+			client.command = append([]string{"env", "NO_BROKER_RUNS=1"}, client.command...)
 		}
 		t.Run(client.name, func(t *testing.T) {
 			t.Parallel()

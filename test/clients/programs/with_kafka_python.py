@@ -1,8 +1,10 @@
 """kafka-python, with its defaults. See ../clients_test.go for what a program does."""
 
+import os
 import sys
 
 from kafka import KafkaConsumer, KafkaProducer
+from kafka.errors import KafkaConnectionError
 
 
 def produce(brokers, topic):
@@ -18,8 +20,16 @@ def produce(brokers, topic):
 
 
 def consume(brokers, topic):
-    for r in KafkaConsumer(topic, bootstrap_servers=brokers.split(","), group_id=topic, auto_offset_reset="earliest"):
-        print(r.partition, r.offset, r.value.decode(), flush=True)
+    consumer = KafkaConsumer(topic, bootstrap_servers=brokers.split(","), group_id=topic, auto_offset_reset="earliest")
+    while True:
+        try:
+            for r in consumer:
+                print(r.partition, r.offset, r.value.decode(), flush=True)
+        except KafkaConnectionError as error:
+            # It raises this if it looks for its coordinator while no broker runs at all.
+            if not (os.environ.get("NO_BROKER_RUNS") and "ECONNREFUSED" in str(error)):
+                raise
+            print("no broker runs; reading on", file=sys.stderr)
 
 
 {"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])
