@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -26,6 +27,20 @@ func excerpt(log []byte) []byte {
 	}
 	cause := log[max(0, sign[0]-causeBytes):min(sign[0]+causeBytes, tail)]
 	return slices.Concat(cause, []byte("\n[...]\n"), log[tail:])
+}
+
+// gistLines is how many failed tests of one job the last lines of the report name.
+const gistLines = 5
+
+var failureLine = regexp.MustCompile(signOfFailure.String() + `.*`)
+
+// gist names the subtests that failed, for a reader who has only the end of the report.
+func gist(log []byte) string {
+	var text strings.Builder
+	for _, line := range failureLine.FindAll(log, gistLines) {
+		fmt.Fprintf(&text, "\n    %s", line)
+	}
+	return text.String()
 }
 
 // verdictLine is what `go test -v` prints for a test, but not for a subtest.
@@ -60,7 +75,7 @@ func (rep *report) add(r result) {
 	case r.err != nil || counts["FAIL"] > 0:
 		// A crash, or a linter, fails with no verdict of its own.
 		rep.failed += max(counts["FAIL"], 1)
-		rep.failures = append(rep.failures, fmt.Sprintf("%s (%v): %s", r.job.name, r.err, r.logPath))
+		rep.failures = append(rep.failures, fmt.Sprintf("%s (%v): %s%s", r.job.name, r.err, r.logPath, gist(log)))
 		rep.line("FAIL", r)
 		fmt.Fprintf(rep.out, "%s\n", excerpt(log))
 	case counts["SKIP"] == 0 || counts["PASS"] > 0:

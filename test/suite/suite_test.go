@@ -92,3 +92,11 @@ func TestAnyFailureFailsTheRun(t *testing.T) {
 		t.Errorf("a run without tests gave %v", err)
 	}
 }
+
+func TestTheGistOfAFailureNamesItsSubtest(t *testing.T) {
+	log := "=== RUN   TestA\n--- FAIL: TestA (0.00s)\n    --- PASS: TestA/java (1.00s)\n    --- FAIL: TestA/sarama (2.00s)\nFAIL\n"
+	want := "\n    --- FAIL: TestA (0.00s)\n        --- FAIL: TestA/sarama (2.00s)"
+	if got := gist([]byte(log)); got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
