@@ -104,7 +104,21 @@ func (w wire) persist(request []byte) (err error) {
 	return err
 }
 
-// expectOffset waits until the group has a coordinator, and checks what that says.
+// awaitCoordination waits until the broker at an address has taken the group. Any broker tells offsets, but only that one describes it.
+func (w *crew) awaitCoordination(address string) {
+	w.t.Helper()
+	harness.Eventually(w.t, func() error {
+		conn := dial(w.t, address)
+		_, _ = conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, &kmsg.DescribeGroupsRequest{Groups: []string{w.name}}, 0))
+		var resp kmsg.DescribeGroupsResponse
+		if err := conn.read(&resp); err != nil {
+			return err
+		}
+		return kerr.ErrorForCode(resp.Groups[0].ErrorCode)
+	})
+}
+
+// expectOffset waits until some broker tells the group's offset, and checks it.
 func (w *crew) expectOffset(want int64) {
 	w.t.Helper()
 	harness.Eventually(w.t, func() error {
@@ -153,7 +167,8 @@ func TestPausedCoordinatorCannotOverwriteNewerOffsets(t *testing.T) {
 			commit(b, 100)
 			c.Kill(broker(b))
 			c.Resume(broker(a))
-			w.expectOffset(100) // so a coordinates again
+			w.awaitCoordination(c.Info().Kafka[a])
+			w.expectOffset(100)
 
 			_, _ = delayed.Write(late[len(late)-1:])
 			for i, conn := range []wire{queued, queued, unaccepted, unaccepted, delayed} {
@@ -202,6 +217,7 @@ func TestStutteringCoordinatorCannotOverwriteNewerOffsets(t *testing.T) {
 			t.Errorf("the commit of offset %d was acknowledged", at)
 		}
 	}
+	w.awaitCoordination(c.Info().Kafka[a])
 	w.expectOffset(100)
 	// One more was held in the network. It looks like a retry, so only the mark can stop it.
 	if old.persist(request(7)) == nil {
