@@ -46,6 +46,6 @@ It answers what it has begun, and closes them. To a client that is a restart. No
 By itself it ends the failed admin calls (0 of 8, with the same two librdkafka clients), KafkaJS's dropped seeks and extra rebalances, and Sarama's exemption. A healthy broker reads the routing once for each
 admin change, and once for each connection and topic that is newer than it.
 
-- A commit or deletion that a proxy or the network holds back, while the broker is never away, is carried out as in Kafka. Only a member's old connection is still refused.
+- A commit or deletion that a proxy or the network holds back, while the broker is never away, was carried out as in Kafka. [A later fix](bug-a-request-outlasts-a-cut.md) narrows that to proxies.
 - After a pause of over two seconds all of a broker's clients reconnect.
 - A cut-off that no other broker sat out is still not noticed.

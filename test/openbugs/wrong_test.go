@@ -22,10 +22,6 @@ func TestAStoredBatchIsNotRefusedForADamagedTopic(t *testing.T) {
 	play(t, "damage/stored_batch_is_refused.py")
 }
 
-func TestAMemberCannotCommitForAPartitionThatItHasLost(t *testing.T) {
-	play(t, "clients/member-commits-for-a-lost-partition")
-}
-
 func TestAPauseOfTheCatalogReordersNoProducer(t *testing.T) {
 	play(t, "core/disagreeing-metadata-reorders-a-producer")
 }

@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/api/cutoff"
 )
 
 const (
@@ -46,6 +48,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 		Handler: paced(handler, crowd, patience, cmp.Or(limits.BodyBytes, 4<<20)),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			ctx = context.WithValue(ctx, openedKey{}, time.Now().Add(-queuedFor(conn)))
+			ctx = context.WithValue(ctx, cutsKey{}, cutoff.Begin(conn))
 			return withConn(memory.open(ctx, conn), conn)
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
@@ -81,6 +84,14 @@ type openedKey struct{}
 func Opened(r *http.Request) time.Time {
 	opened, _ := r.Context().Value(openedKey{}).(time.Time)
 	return opened
+}
+
+type cutsKey struct{}
+
+// CutOff reports whether the network has lately cut a request's client off, and so may have held the request back.
+func CutOff(r *http.Request) bool {
+	cuts, _ := r.Context().Value(cutsKey{}).(*cutoff.Watch)
+	return !cuts.HeldSince(time.Now()).IsZero()
 }
 
 // serverLog drops failed handshakes, with which a stranger could fill the log.

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tarnhq/tarn/internal/api/cutoff"
 	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/api/shed"
@@ -49,6 +50,7 @@ const (
 	dropUnheard     drop = "failed produce without acks"
 	dropOld         drop = "older than a change to its group's offsets"
 	dropStale       drop = "opened before this broker was last away"
+	dropCutOff      drop = "a change that the network may have held back"
 	dropRemade      drop = "a request that may be meant for an earlier topic of that name"
 	dropOverdue     drop = "the broker is overloaded, and its requests would time out"
 	dropPanic       drop = "panic"
@@ -81,6 +83,7 @@ type conn struct {
 
 	// These are for conn_paths.go and conn_dismiss.go.
 	tcp           *net.TCPConn // nil for another kind of socket
+	cuts          *cutoff.Watch
 	host          string
 	opened        time.Time
 	drain         context.CancelFunc // answers what has been read, and closes
@@ -127,6 +130,7 @@ type conn struct {
 	offsetsAhead int       // see maxOffsetsAhead
 	lastPolled   time.Time // when its last Fetch had been read
 	ownTopics    time.Time // when it last made or deleted a topic: see conn_remade.go
+	askedAgain   time.Time // when it was last told to repeat a deletion
 }
 
 // A phase is a part of a connection's life.
@@ -146,6 +150,7 @@ func newConn(s *Server, socket net.Conn, groups *groupLink) *conn {
 		server:   s,
 		socket:   socket,
 		tcp:      tcpOf(socket),
+		cuts:     cutoff.Begin(socket),
 		host:     host,
 		opened:   groups.connection.Opened,
 		groups:   groups,
@@ -156,6 +161,7 @@ func newConn(s *Server, socket net.Conn, groups *groupLink) *conn {
 	}
 	c.changingUsers = make(chan struct{}, 1)
 	groups.client = &c.client
+	groups.cuts = c.cuts
 	// A client that an avoided broker has dismissed may come straight back, without asking for metadata.
 	if !s.cfg.Router.Avoided() {
 		c.produceMoves.told = c.opened

@@ -145,6 +145,7 @@ func (c *conn) take(r *request, size int) error {
 	}
 	c.who = r.who
 	r.arrived = time.Now()
+	c.groups.heard(r.arrived)
 	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) {
 		c.carriesEvents.Store(true)
 	}

@@ -2,27 +2,37 @@ package kafka
 
 // Sparing a topic that was made again from a request that the network or a proxy has held back.
 //
-// The broker was never away, so conn_stale.go does not apply, and a fresh request over an idle connection
-// looks the same. So only a client is doubted whose call survives a close. See journal/stale-requests.md.
+// If neither end was away, conn_stale.go does not apply, and a fresh request over an idle connection looks
+// the same. So only a client is doubted that can be made to ask again, unseen. See journal/stale-requests.md.
 
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
+
+var errRemade = refusal{kerr.NotController, "the topic was made again since this connection was opened; to delete the new one, ask again"}
 
 // mayMeanOlderTopic reports whether a request names a topic that another connection
 // has deleted, and that was made again, since the request may have been sent.
 func (c *conn) mayMeanOlderTopic(ctx context.Context, r *request, req kmsg.Request) bool {
-	if !c.client.Profile().ResendsChanges {
+	habits := c.client.Profile()
+	asksAgain := habits.ResendsChanges || r.api.key == kmsg.DeleteTopics && habits.RetriesTopicDeletions()
+	if !asksAgain {
 		return false
 	}
 	topics, sent := c.server.cfg.Topics, c.sentAfter
 	if c.ownTopics.After(sent) {
 		sent = c.ownTopics
+	}
+	if c.askedAgain.After(sent) && !r.arrived.Before(c.askedAgain) {
+		sent = c.askedAgain
 	}
 	doubted := slices.DeleteFunc(topicsHarmedBy(req), func(name string) bool {
 		return !topics.DeletedSince(name, sent) || r.who.onTopic(access.Describe, name) != nil
@@ -32,6 +42,50 @@ func (c *conn) mayMeanOlderTopic(ctx context.Context, r *request, req kmsg.Reque
 	}
 	exists := func(name string) bool { return topics.Current().ByName(name) != nil }
 	return topics.Sync(ctx) != nil || slices.ContainsFunc(doubted, exists)
+}
+
+// askAgain refuses the whole of a request that mayMeanOlderTopic, in the way that makes its client repeat it.
+func (c *conn) askAgain(r *request, req kmsg.Request, out *encoder) error {
+	deletion, ok := req.(*kmsg.DeleteTopicsRequest)
+	if !ok || c.client.Profile().ResendsChanges {
+		return dropRemade
+	}
+	c.askedAgain = time.Now()
+	resp := kmsg.NewPtrDeleteTopicsResponse()
+	for _, ref := range distinct(topicsToDelete(deletion)) {
+		answer := deletionAnswer(ref)
+		answer.ErrorCode, answer.ErrorMessage = explained(errRemade)
+		resp.Topics = append(resp.Topics, answer)
+	}
+	return c.respond(r, resp, out)
+}
+
+// firstProduceByID is the version of Produce from which it says which topic of a name it means.
+const firstProduceByID = 13
+
+// mayFeedOlderTopic is mayMeanOlderTopic for a Produce whose topics have been found.
+func (c *conn) mayFeedOlderTopic(r *request) bool {
+	batches := r.produce.Batches
+	if r.version >= firstProduceByID || len(batches) == 0 {
+		return false
+	}
+	sent := c.sentAfter
+	if !c.client.Profile().ResendsUnchanged(batches[0].Records) {
+		sent = c.cuts.HeldSince(r.arrived)
+	}
+	if sent.IsZero() {
+		return false
+	}
+	sentMs := sent.UnixMilli()
+	var last *topic.Topic
+	for i := range batches {
+		t := batches[i].Topic
+		if t != nil && t != last && t.CreatedMs >= sentMs && c.server.cfg.Topics.DeletedSince(t.Name, sent) {
+			return true
+		}
+		last = t
+	}
+	return false
 }
 
 // topicsHarmedBy returns the names of the topics whose events a request can delete.

@@ -10,6 +10,9 @@ package kafka
 // looks again, at a routing that is no older than the state that it compares: a change here, a commit
 // in package group, and a batch without a sequence number in package ingest.
 //
+// A client that the network has cut off is as good as away (package cutoff). That is common, so only
+// a request that could do harm closes its connection: a change, or one that would undo something newer.
+//
 // A producer with acks=0 gives up on nothing and sends nothing again, so a close would lose its events.
 // Its connection stays open, and only those later looks apply to it.
 
@@ -30,6 +33,8 @@ import (
 const (
 	// shortestAbsence is less than a silent broker takes to drop out of the routing.
 	shortestAbsence = time.Second
+	// kernelTick is the most by which the kernel overstates a connection's age.
+	kernelTick = 10 * time.Millisecond
 	// staleSweepPeriod is how soon an idle connection is closed after an absence. Many
 	// admin clients reconnect by themselves then, but fail a call that meets the close.
 	staleSweepPeriod = 250 * time.Millisecond
@@ -49,7 +54,7 @@ func (c *conn) dateRequests(first *request) {
 	waitsForVersions := first.api.key == kmsg.ApiVersions && c.in.Buffered() == 0
 	if c.tcp != nil && !loggedIn && !waitsForVersions {
 		path, _ := readPathInfo(c.tcp)
-		if taken := time.Now().Add(-path.age); taken.Before(c.opened) {
+		if taken := time.Now().Add(kernelTick - path.age); taken.Before(c.opened) {
 			c.sentAfter = taken
 		}
 	}
@@ -123,6 +128,10 @@ func (c *conn) dateBatches(r *request) error {
 	if p.acks == 0 {
 		c.unheard.Store(true)
 	}
+	if c.mayFeedOlderTopic(r) {
+		c.closeGently(dropRemade)
+		return dropRemade
+	}
 	newestMs := c.newestTopicMs
 	remade := false
 	for i := range p.Batches {
@@ -161,6 +170,9 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 		if err != nil {
 			return err
 		}
+		if !c.cuts.HeldSince(r.arrived).IsZero() {
+			return dropCutOff
+		}
 		ctx := c.charging(r.who)
 		veto := &staleVeto{router: c.server.cfg.Router, opened: c.sentAfter}
 		checking, cancel := context.WithTimeout(ctx, changeLimit)
@@ -173,7 +185,7 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 			ctx = checking // so that each change fails as it does without a catalog
 		}
 		if c.mayMeanOlderTopic(checking, r, req) {
-			return dropRemade
+			return c.askAgain(r, req, out)
 		}
 		resp := handle(c.server, cluster.WithVeto(ctx, veto.check), r.who, req.(Req))
 		if madeOrDeletedTopic(resp) && !onlyValidates(req) {

@@ -322,8 +322,8 @@ func TestAnIdleClientThatDoesNotAskAgainMayChangeATopicThatWasMadeAgain(t *testi
 	}
 }
 
-// The broker was never away, so the request looks like any that comes after a silence.
-func TestAChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
+// A proxy answers keepalives meanwhile, so the request looks like any that comes after a silence.
+func TestLibrdkafkasChangeThatAProxyHeldBackSparesANewerTopic(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	held := f.dialWith("librdkafka", "2.16.1")
@@ -354,8 +354,8 @@ func TestAChangeThatAProxyHeldBackWithItsConnectionSparesANewerTopic(t *testing.
 	knownbug.Shows(t, verdict)
 }
 
-// The broker was never away, so the request looks like any that comes after a silence.
-func TestAProduceThatTheNetworkHeldBackStaysOutOfANewerTopic(t *testing.T) {
+// A proxy answers keepalives meanwhile, so the request looks like any that comes after a silence.
+func TestAProduceWithoutIdempotenceThatAProxyHeldBackStaysOutOfANewerTopic(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	held := f.dial()

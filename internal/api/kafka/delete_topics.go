@@ -21,22 +21,13 @@ import (
 var errNameOrID = refusal{kerr.InvalidRequest, "give either a topic's name or its id"}
 
 func (s *Server) deleteTopics(ctx context.Context, who *caller, req *kmsg.DeleteTopicsRequest) *kmsg.DeleteTopicsResponse {
-	var refs []topicRef
-	for _, name := range req.TopicNames { // before version 6
-		refs = append(refs, topicRef{name: name})
-	}
-	for _, asked := range req.Topics {
-		refs = append(refs, topicRef{name: orEmpty(asked.Topic), id: asked.TopicID, byID: asked.Topic == nil})
-	}
+	refs := topicsToDelete(req)
 	s.unifyRefs(ctx, who, refs)
 	times := tally(refs, func(ref topicRef) topicRef { return ref })
 
 	resp := kmsg.NewPtrDeleteTopicsResponse()
 	for _, ref := range distinct(refs) {
-		answer := kmsg.DeleteTopicsResponseTopic{TopicID: ref.id}
-		if !ref.byID {
-			answer.Topic = &ref.name
-		}
+		answer := deletionAnswer(ref)
 		var err error
 		switch hasID := ref.id != (topic.ID{}); {
 		case hasID != ref.byID:
@@ -53,6 +44,24 @@ func (s *Server) deleteTopics(ctx context.Context, who *caller, req *kmsg.Delete
 		resp.Topics = append(resp.Topics, answer)
 	}
 	return resp
+}
+
+func topicsToDelete(req *kmsg.DeleteTopicsRequest) (refs []topicRef) {
+	for _, name := range req.TopicNames { // before version 6
+		refs = append(refs, topicRef{name: name})
+	}
+	for _, asked := range req.Topics {
+		refs = append(refs, topicRef{name: orEmpty(asked.Topic), id: asked.TopicID, byID: asked.Topic == nil})
+	}
+	return refs
+}
+
+func deletionAnswer(ref topicRef) kmsg.DeleteTopicsResponseTopic {
+	answer := kmsg.DeleteTopicsResponseTopic{TopicID: ref.id}
+	if !ref.byID {
+		answer.Topic = &ref.name
+	}
+	return answer
 }
 
 // unifyRefs replaces the id of each topic that refs also has by name, with that name.

@@ -1,12 +1,14 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/api/cutoff"
 	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/access"
@@ -23,6 +25,11 @@ type groupLink struct {
 	toldUnder *access.Rights
 
 	client *habit.Client
+
+	// These tell whether a request may have been held back.
+	cuts      *cutoff.Watch
+	lastHeard time.Time // see heard
+	lullEnded atomic.Pointer[time.Time]
 
 	// These follow a client that seeks one partition after another. See group.Commit.
 	seeksIn   string // the group in which it has seeks that the bucket may lack
@@ -70,9 +77,29 @@ func (l *groupLink) ordered(request func(group.Connection) error) error {
 	if l.old {
 		return group.ErrOldConnection // or it would overtake the retry of the one that was refused
 	}
-	err := request(l.connection)
+	conn := l.connection
+	conn.HeldSince = l.heldSince()
+	err := request(conn)
 	l.old = errors.Is(err, group.ErrOldConnection)
 	return err
+}
+
+// heard notes a request's arrival. Only the reading goroutine calls it.
+func (l *groupLink) heard(arrived time.Time) {
+	if arrived.Sub(cmp.Or(l.lastHeard, l.connection.Opened)) >= habit.ShortestRequestTimeout {
+		l.lullEnded.Store(new(arrived))
+	}
+	l.lastHeard = arrived
+}
+
+// heldSince returns the group.Connection.HeldSince of a request that is made now.
+func (l *groupLink) heldSince() time.Time {
+	// A proxy leaves no trace but a lull, so after one a client that reconnects unseen is always doubted.
+	lull := l.lullEnded.Load()
+	if lull != nil && time.Since(*lull) < habit.ShortestRequestTimeout && l.client.Profile().ResendsToCoordinator {
+		return l.connection.Opened
+	}
+	return l.cuts.HeldSince(time.Now())
 }
 
 // confirmSeeks waits until the bucket has the offsets of a run of seeks. It comes

@@ -14,8 +14,8 @@ import (
 
 // OffsetCommit, versions 0 to 9.
 //
-// The timestamps and retention times of old versions are ignored. A commit over a connection that is
-// older than that of its member's last one is refused, and the connection closed.
+// The timestamps and retention times of old versions are ignored. A commit that may be older than
+// one that it would undo is refused, and the connection closed. A member cannot commit for another's partition.
 // Some commits wait for the bucket: see group.ErrNotDurable.
 
 // A commitCall is an OffsetCommit that has been carried out, but not yet confirmed.
@@ -91,6 +91,7 @@ func (c *conn) beginCommit(r *request) error {
 			call.each, call.receipt, err = c.server.cfg.Groups.BeginCommit(c.charging(who), req.Group, group.Commit{
 				Caller: call.member, Offsets: offsets, Connection: conn, Arrived: r.arrived,
 				SeeksOneByOne: c.client.Profile().SeeksOneByOne(r.version), Positioning: link.positioning(r.arrived),
+				Straggles: c.client.Profile().CommitsInNextGeneration(r.version),
 			})
 			return err
 		})

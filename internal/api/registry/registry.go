@@ -163,7 +163,7 @@ func (h *handler) refuseHeldUp(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set("Connection", "close")
-	return fail(codeHeldUp, "this broker has been away since the connection was opened, so it has given up the change; send it again")
+	return fail(codeHeldUp, "this broker has been away or cut off since the connection was opened, so it has given up the change; send it again")
 }
 
 // awaitTranscript also covers a change that was found to be made already, perhaps through

@@ -272,10 +272,10 @@ func (p *parts) addHTTP() {
 	})
 }
 
-// heldUp reports whether an HTTP request may have waited through an absence of this broker.
+// heldUp reports whether an HTTP request may have waited through an absence of this broker, or a cut in the network.
 func (p *parts) heldUp(r *http.Request) (bool, error) {
 	if err := p.router.Sync(r.Context()); err != nil {
 		return false, err
 	}
-	return p.router.AwaySince(bounded.Opened(r)), nil
+	return p.router.AwaySince(bounded.Opened(r)) || bounded.CutOff(r), nil
 }

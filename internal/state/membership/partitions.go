@@ -45,7 +45,7 @@ func (p Partitions) without(q Partitions) Partitions {
 	}
 	var rest Partitions
 	for id, list := range p {
-		list = slices.DeleteFunc(slices.Clone(list), func(i int32) bool { return q.has(id, i) })
+		list = slices.DeleteFunc(slices.Clone(list), func(i int32) bool { return q.Has(id, i) })
 		if len(list) > 0 {
 			if rest == nil {
 				rest = Partitions{}
@@ -59,14 +59,15 @@ func (p Partitions) without(q Partitions) Partitions {
 // meets reports whether p and q have a partition in common.
 func (p Partitions) meets(q Partitions) bool {
 	for id, list := range q {
-		if p[id] != nil && slices.ContainsFunc(list, func(i int32) bool { return p.has(id, i) }) {
+		if p[id] != nil && slices.ContainsFunc(list, func(i int32) bool { return p.Has(id, i) }) {
 			return true
 		}
 	}
 	return false
 }
 
-func (p Partitions) has(id topic.ID, index int32) bool {
+// Has reports whether a partition is among p.
+func (p Partitions) Has(id topic.ID, index int32) bool {
 	_, found := slices.BinarySearch(p[id], index)
 	return found
 }

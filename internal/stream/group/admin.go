@@ -82,7 +82,7 @@ func (c *Coordinator) myHeads(ctx context.Context) (map[string]groupstore.Head, 
 
 // Delete removes a group that has no members, with its offsets.
 func (c *Coordinator) Delete(ctx context.Context, name string, conn Connection) error {
-	return c.do(ctx, name, &call{run: func(g *group, _ time.Time) error {
+	return c.do(ctx, name, &call{run: func(g *group, now time.Time) error {
 		switch err := g.checkFresh(conn); {
 		case err != nil:
 			return err
@@ -91,6 +91,10 @@ func (c *Coordinator) Delete(ctx context.Context, name string, conn Connection) 
 		case g.Roster.Len() > 0:
 			return kerr.NonEmptyGroup
 		}
+		if err := g.checkUndoes(conn, stream{group: name, kind: commits}); err != nil {
+			return err
+		}
+		g.noteChange(now, conn, stream{group: name, kind: deletions})
 		g.deleting = true
 		return nil
 	}})

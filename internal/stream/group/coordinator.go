@@ -90,8 +90,9 @@ type Coordinator struct {
 	census  *census
 	loading chan struct{}
 
-	connections atomic.Uint64 // that have been accepted
-	order       *connectionOrder
+	connections atomic.Uint64    // that have been accepted
+	order       *connectionOrder // of each member's requests
+	changes     *connectionOrder // of the changes to each offset and group
 
 	publishing atomic.Int64 // bytes on their way to the OffsetsTopic
 
@@ -116,6 +117,7 @@ func New(cfg Config) *Coordinator {
 		turns:   newTurns(),
 		census:  newCensus(),
 		order:   newConnectionOrder(),
+		changes: newConnectionOrder(),
 		loading: make(chan struct{}, maxLoading),
 		groups:  map[string]*group{},
 	}

@@ -118,7 +118,7 @@ func (g *group) firstCommitsCovered(id topic.ID) bool {
 // That is a reset, unless it is the next step of a consumer that assigns itself partitions.
 func (g *group) noteOutsidersMove(p groupstore.Partition, m move, conn Connection) {
 	d := &g.durability
-	nextStep := d.outsiders[p] == conn
+	nextStep := d.outsiders[p].number == conn.number
 	d.outsiders[p] = conn
 	switch {
 	case m == first, m == back, m == forward && !nextStep:

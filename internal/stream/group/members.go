@@ -80,7 +80,7 @@ func (c *Coordinator) ConsumerHeartbeat(ctx context.Context, name string, conn C
 		k.stale = always // its topics may be brand new
 	}
 	return ask(ctx, c, name, k, func(g *group, now time.Time) (membership.HeartbeatResponse, error) {
-		if err := g.checkOrder(conn, stream{name, beat.MemberID, heartbeats}); err != nil {
+		if err := g.checkOrder(conn, g.requestsOf(beat.MemberID, heartbeats)); err != nil {
 			return membership.HeartbeatResponse{}, err
 		}
 		if err := g.makeRoomForMembers(limit.ClientOf(ctx), g.Roster.HeartbeatGrowth(beat)); err != nil {
@@ -88,7 +88,7 @@ func (c *Coordinator) ConsumerHeartbeat(ctx context.Context, name string, conn C
 		}
 		response, err := g.Roster.ConsumerHeartbeat(now, g.topics, beat)
 		if err == nil {
-			c.order.note(stream{name, response.MemberID, heartbeats}, conn)
+			c.order.note(g.requestsOf(response.MemberID, heartbeats), use{conn.number, now})
 		}
 		return response, err
 	})

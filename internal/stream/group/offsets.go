@@ -50,6 +50,8 @@ type Commit struct {
 	SeeksOneByOne bool
 	// Positioning says that it has just joined or sought.
 	Positioning bool
+	// Straggles says that the client commits a partition's last event only after it has lost the partition.
+	Straggles bool
 }
 
 func (commit *Commit) fromOutside() bool { return commit.Generation < 0 }
@@ -96,8 +98,11 @@ func (g *group) admitCommit(now time.Time, commit *Commit) error {
 	switch {
 	case commit.fromOutside():
 		ageErr = g.checkFresh(commit.Connection)
+		for i := 0; ageErr == nil && i < len(commit.Offsets); i++ {
+			ageErr = g.checkUndoesOffset(commit.Connection, commit.Offsets[i].Partition)
+		}
 	case g.Exists():
-		ageErr = g.checkOrder(commit.Connection, stream{g.name, commit.MemberID, commits})
+		ageErr = g.checkOrder(commit.Connection, g.requestsOf(commit.MemberID, commits))
 	case commit.KnowsNoEpochs:
 		return kerr.IllegalGeneration
 	default:
@@ -112,8 +117,10 @@ func (g *group) admitCommit(now time.Time, commit *Commit) error {
 // applyCommit sets the offsets in memory. It returns an outcome for each, and whether the commit is a seek.
 func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek bool) {
 	if !commit.fromOutside() {
-		g.c.order.note(stream{g.name, commit.MemberID, commits}, commit.Connection)
+		g.c.order.note(g.requestsOf(commit.MemberID, commits), use{commit.Connection.number, now})
 	}
+	g.noteChange(now, commit.Connection, stream{group: g.name, kind: commits})
+	unheld, taken := g.strays(commit)
 	g.c.metrics.offsets.Add(float64(len(commit.Offsets)))
 	errs = make([]error, len(commit.Offsets))
 	for i, o := range commit.Offsets {
@@ -123,10 +130,18 @@ func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek b
 			continue
 		}
 		m := moveOf(g.Offsets, p, o.At)
+		// While partitions move, one may have had another owner who has left again.
+		moving := m == back && g.Roster.Phase != membership.Stable && unheld.Has(p.Topic, p.Index)
+		anothers := taken.Has(p.Topic, p.Index) && (m == back || !commit.Straggles)
+		if moving || anothers {
+			errs[i] = g.Roster.ErrLost()
+			continue
+		}
 		if g.Offsets.Set(p, o.Offset) != nil {
 			errs[i] = kerr.OffsetMetadataTooLarge
 			continue
 		}
+		g.noteChange(now, commit.Connection, g.offsetsOf(o.Partition))
 		if commit.fromOutside() {
 			g.noteOutsidersMove(p, m, commit.Connection)
 			continue
@@ -152,19 +167,28 @@ func (g *group) makeRoomForOffsets(client limit.Client, offsets []Offset) error 
 // mayCommit says whether a caller may commit these offsets.
 func (g *group) mayCommit(now time.Time, who membership.Caller, offsets []Offset) error {
 	err := g.Roster.MayCommit(now, who)
-	if err != kerr.StaleMemberEpoch {
-		return err
+	if err == kerr.StaleMemberEpoch && g.Roster.HeldSince(who, g.partitionsOf(offsets)) {
+		return nil
 	}
+	return err
+}
+
+// strays returns the partitions of a commit that its member does not hold, and those of them that another does.
+func (g *group) strays(commit *Commit) (unheld, taken membership.Partitions) {
+	if commit.fromOutside() {
+		return nil, nil
+	}
+	return g.Roster.Strays(commit.MemberID, g.topics, g.partitionsOf(commit.Offsets))
+}
+
+func (g *group) partitionsOf(offsets []Offset) membership.Partitions {
 	lists := map[topic.ID][]int32{}
 	for _, o := range offsets {
 		if p, ok := o.resolve(g.topics); ok {
 			lists[p.Topic] = append(lists[p.Topic], p.Index)
 		}
 	}
-	if g.Roster.HeldSince(who, membership.NewPartitions(lists)) {
-		return nil
-	}
-	return err
+	return membership.NewPartitions(lists)
 }
 
 // Fetch returns an offset for each partition: -1 where none is committed. It
@@ -208,12 +232,17 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, name string, conn Conne
 	if name == "" {
 		return nil, kerr.InvalidGroupID
 	}
-	return ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) ([]error, error) {
+	return ask(ctx, c, name, call{stale: always}, func(g *group, now time.Time) ([]error, error) {
 		if !g.Exists() {
 			return nil, kerr.GroupIDNotFound
 		}
 		if err := g.checkFresh(conn); err != nil {
 			return nil, err
+		}
+		for _, p := range partitions {
+			if err := g.checkUndoesOffset(conn, p); err != nil {
+				return nil, err
+			}
 		}
 		subscribed, err := g.Roster.Subscribed(g.topics)
 		if err != nil {
@@ -227,6 +256,7 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, name string, conn Conne
 				errs[i] = kerr.GroupSubscribedToTopic
 			} else {
 				g.Offsets.Delete(id)
+				g.noteChange(now, conn, g.offsetsOf(p))
 			}
 		}
 		return errs, nil

@@ -227,12 +227,12 @@ func TestClientsThatShareAGroupKeepTheirConnections(t *testing.T) {
 
 func TestConnectionOrderIsBoundedAndForgetsSafely(t *testing.T) {
 	order, first := newConnectionOrder(), stream{group: "g", member: "first"}
-	order.note(first, Connection{number: 7})
+	order.note(first, use{connection: 7})
 	for i := range 3 * orderKeys {
-		order.note(stream{member: fmt.Sprint(i)}, Connection{number: 1})
+		order.note(stream{member: fmt.Sprint(i)}, use{connection: 1})
 	}
 	kept, last := len(order.recent)+len(order.older), order.last(first)
-	if kept > 2*orderKeys || last < 7 {
+	if kept > 2*orderKeys || last.connection < 7 {
 		t.Fatalf("it keeps %d streams, and has %+v for the first", kept, last)
 	}
 }
@@ -270,7 +270,7 @@ func TestAdminClientsMayTakeTurnsAtAnOffset(t *testing.T) {
 
 // Each old request here is, to a broker, the same as a new one that a stock client needs
 // to have taken. Kafka takes them too. See journal/stale-requests.md.
-func TestNoRequestThatWasHeldBackUndoesALaterCommit(t *testing.T) {
+func TestNoRequestThatAProxyHeldBackUndoesALaterCommit(t *testing.T) {
 	// A scene commits 5, and then delivers a request that was sent before that.
 	for name, play := range map[string]func(w *world, b *broker) error{
 		"a member's commit, held back together with its connection": func(w *world, b *broker) error {

@@ -16,7 +16,9 @@ var ErrOldConnection = fmt.Errorf("the connection is older than a change that th
 // A Connection is the one that a request came over.
 type Connection struct {
 	Opened time.Time // no request of it was sent before
-	number uint64    // counts up in the order of acceptance
+	// HeldSince, unless it is zero, is since when this request may have been on its way. See checkUndoes.
+	HeldSince time.Time
+	number    uint64 // counts up in the order of acceptance
 }
 
 // Accept returns the Connection for one that is being accepted now.
@@ -44,16 +46,43 @@ func (g *group) checkFresh(conn Connection) error {
 
 // checkOrder refuses a member's request if the member has made one of its kind over a newer connection.
 func (g *group) checkOrder(conn Connection, s stream) error {
-	if conn.number < g.c.order.last(s) {
+	if conn.number < g.c.order.last(s).connection {
 		g.c.metrics.oldConnections.Inc()
 		return ErrOldConnection
 	}
 	return g.checkFresh(conn)
 }
 
-// A stream is one member's requests of one kind. A client may keep a connection for each kind.
+// checkUndoes refuses a request from outside the group if another connection has changed one of
+// some streams while it may have been on its way. Such a request has no member's id to be ordered by.
+func (g *group) checkUndoes(conn Connection, streams ...stream) error {
+	if conn.HeldSince.IsZero() {
+		return nil
+	}
+	for _, s := range streams {
+		if last := g.c.changes.last(s); last.connection != conn.number && last.at.After(conn.HeldSince) {
+			g.c.metrics.oldConnections.Inc()
+			return ErrOldConnection
+		}
+	}
+	return nil
+}
+
+// checkUndoesOffset is checkUndoes for a request that sets or deletes an offset.
+func (g *group) checkUndoesOffset(conn Connection, p Partition) error {
+	return g.checkUndoes(conn, g.offsetsOf(p), stream{group: g.name, kind: deletions})
+}
+
+// noteChange records that a request has been carried out, for checkUndoes.
+func (g *group) noteChange(now time.Time, conn Connection, s stream) {
+	g.c.changes.note(s, use{conn.number, now})
+}
+
+// A stream is the requests of one kind that can undo each other: a member's, a partition's or a whole group's.
+// A client may keep a connection for each kind.
 type stream struct {
 	group, member string
+	partition     Partition
 	kind          streamKind
 }
 
@@ -62,14 +91,28 @@ type streamKind int
 const (
 	commits streamKind = iota
 	heartbeats
+	deletions
 )
+
+func (g *group) offsetsOf(p Partition) stream {
+	return stream{group: g.name, partition: p, kind: commits}
+}
+
+func (g *group) requestsOf(member string, kind streamKind) stream {
+	return stream{group: g.name, member: member, kind: kind}
+}
 
 // orderKeys is how many streams a connectionOrder surely remembers. It keeps at most twice as many.
 const orderKeys = 256 << 10
 
-// A connectionOrder remembers the newest connection of each stream. A member that gives up on a
+// A use is the last request of a stream to be carried out.
+type use struct {
+	connection uint64 // its number
+	at         time.Time
+}
+
+// A connectionOrder remembers the last use of each stream. A member that gives up on a
 // request gives up on its connection too, so whatever comes over an older one was held back.
-// Clients outside a group have no id, and as in Kafka their requests apply in the order of arrival.
 //
 // It outlives the groups in memory, which are dropped after every failure. It need not be
 // stored, because no connection outlives its broker.
@@ -77,22 +120,19 @@ type connectionOrder struct {
 	seed maphash.Seed
 
 	mu            sync.Mutex
-	recent, older map[uint64]uint64 // the newest connection, by the hash of the stream
-	forgotten     uint64            // the newest connection of the streams that were dropped
+	recent, older map[uint64]use // by the hash of the stream
+	forgotten     use            // the newest connection and the latest time of the streams that were dropped
 }
 
 func newConnectionOrder() *connectionOrder {
-	return &connectionOrder{seed: maphash.MakeSeed(), recent: map[uint64]uint64{}}
+	return &connectionOrder{seed: maphash.MakeSeed(), recent: map[uint64]use{}}
 }
 
-// last returns the number of the stream's newest connection, or zero.
-func (o *connectionOrder) last(s stream) uint64 {
+// last returns the stream's last use, or the zero one.
+func (o *connectionOrder) last(s stream) use {
+	key := maphash.Comparable(o.seed, s)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.find(maphash.Comparable(o.seed, s))
-}
-
-func (o *connectionOrder) find(key uint64) uint64 {
 	if last, known := o.recent[key]; known {
 		return last
 	}
@@ -103,23 +143,25 @@ func (o *connectionOrder) find(key uint64) uint64 {
 }
 
 // note records that a request of the stream has been carried out.
-func (o *connectionOrder) note(s stream, conn Connection) {
+func (o *connectionOrder) note(s stream, u use) {
+	key := maphash.Comparable(o.seed, s)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	key := maphash.Comparable(o.seed, s)
-	last := o.find(key)
 	if len(o.recent) >= orderKeys {
 		o.forgetOlder()
 	}
-	o.recent[key] = max(last, conn.number)
+	o.recent[key] = u
 	delete(o.older, key)
 }
 
 // forgetOlder makes room. Forgetting costs some clients a reconnect, and lets no old connection through.
 func (o *connectionOrder) forgetOlder() {
 	for _, last := range o.older {
-		o.forgotten = max(o.forgotten, last)
+		o.forgotten.connection = max(o.forgotten.connection, last.connection)
+		if last.at.After(o.forgotten.at) {
+			o.forgotten.at = last.at
+		}
 	}
 	o.older = o.recent
-	o.recent = map[uint64]uint64{}
+	o.recent = map[uint64]use{}
 }

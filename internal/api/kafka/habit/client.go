@@ -24,6 +24,9 @@ const soleLeaderProduce = 6
 // kafkaGoFetch is the version with which kafka-go fetches. So does Sarama, if it is told to expect Kafka 2.1 or 2.2.
 const kafkaGoFetch = 10
 
+// kafkaGoCommit is the version with which kafka-go's Reader commits.
+const kafkaGoCommit = 2
+
 // A Client is what one connection has shown of its client so far. The zero value has shown nothing.
 type Client struct {
 	profile atomic.Pointer[Profile]
@@ -45,6 +48,7 @@ func (c *Client) Profile() *Profile {
 func (c *Client) NoticeAPIVersions(requestVersion int16, name, version string) {
 	p := profileOf(name, version)
 	p.mayBeKafkaJS = requestVersion == kafkaJSAPIVersions
+	p.mayBeKafkaGo = requestVersion == 0
 	c.profile.Store(&p)
 }
 
@@ -116,6 +120,21 @@ func (p *Profile) Restamping(batch []byte) ingest.Restamping {
 		return ingest.RestampsEach
 	}
 	return ingest.RestampsTogether
+}
+
+// ResendsUnchanged reports whether a lost connection does no harm to the producer of a batch, which is given as it was sent.
+func (p *Profile) ResendsUnchanged(batch []byte) bool {
+	origin, ok := record.OriginOf(batch)
+	return ok && origin.Producer >= 0 && p.Restamping(batch) == ingest.KeepsTimestamps
+}
+
+// RetriesTopicDeletions reports whether a DeleteTopics that gets NOT_CONTROLLER is sent again, and the call does not fail.
+func (p *Profile) RetriesTopicDeletions() bool { return p.followsController || p.mayBeKafkaJS }
+
+// CommitsInNextGeneration reports whether a member that commits in this version may do so, with no fault of its
+// application, for a partition that it has just lost. kafka-go does for the event in hand, and a refusal fails its read.
+func (p *Profile) CommitsInNextGeneration(commitVersion int16) bool {
+	return p.mayBeKafkaGo && commitVersion == kafkaGoCommit
 }
 
 // MaySeekAfterJoining reports whether a run of seeks, one partition at a time, may follow a member's join.

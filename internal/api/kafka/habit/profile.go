@@ -49,6 +49,8 @@ type Profile struct {
 
 	// ResendsChanges: it sends an admin request again if it loses the connection, and the call does not fail.
 	ResendsChanges bool
+	// ResendsToCoordinator: so it does with a request about a group that gets NOT_COORDINATOR.
+	ResendsToCoordinator bool
 	// OutlivesReplicas: it goes back to the leader when its preferred read replica fails. Another
 	// might stay with that for as long as it trusts the hint, which can be half an hour.
 	OutlivesReplicas bool
@@ -61,10 +63,16 @@ type Profile struct {
 	mayBeKafkaJS bool // nothing has ruled it out
 	mayRestamp   bool // it may be KafkaJS or Sarama
 	isSarama     bool
+	mayBeKafkaGo bool
+	// followsController: it repeats a request that gets NOT_CONTROLLER. So do all that mayBeKafkaJS.
+	followsController bool
 }
 
 // LongestMetadataMinAge is franz-go's five seconds, with time for the reply.
 const LongestMetadataMinAge = 5*time.Second + 300*time.Millisecond
+
+// ShortestRequestTimeout is a little less than the ten seconds after which franz-go gives up on a request. Java waits for thirty.
+const ShortestRequestTimeout = 9 * time.Second
 
 // The names that clients give.
 const (
@@ -78,7 +86,7 @@ const (
 var (
 	// unannounced has sent no ApiVersions. Older releases of franz-go send one only on
 	// their first connection to a broker, KafkaJS only to its first broker, and Sarama may send none.
-	unannounced = &Profile{HangsUpOnUnlisted: true, MetadataMinAge: LongestMetadataMinAge, mayBeKafkaJS: true, mayRestamp: true}
+	unannounced = &Profile{HangsUpOnUnlisted: true, MetadataMinAge: LongestMetadataMinAge, mayBeKafkaJS: true, mayRestamp: true, mayBeKafkaGo: true}
 
 	// kafkaJS gives no name, so whoever else gives none is treated alike. See journal/kafkajs-lost-events.md.
 	kafkaJS = &Profile{ConfusedByAliases: true, DropsRefusedEvents: true, mayBeKafkaJS: true, mayRestamp: true}
@@ -92,13 +100,15 @@ func profileOf(name, version string) Profile {
 	case franzGo:
 		p := *unannounced
 		p.OutlivesReplicas = atLeast(version, 1, 22, 5)
+		p.ResendsToCoordinator = true
+		p.followsController = true
 		return p
 	case java:
-		return Profile{OutlivesReplicas: atLeast(version, 3, 4, 0), HidesAuthorizationMessages: true, ResendsChanges: true}
+		return Profile{OutlivesReplicas: atLeast(version, 3, 4, 0), HidesAuthorizationMessages: true, ResendsChanges: true, ResendsToCoordinator: true}
 	case sarama:
-		return Profile{mayRestamp: true, isSarama: true}
+		return Profile{mayRestamp: true, isSarama: true, followsController: true}
 	case kafkaPython:
-		return Profile{}
+		return Profile{followsController: true}
 	case tarnsTools:
 		return Profile{IgnoresMetadata: true}
 	}

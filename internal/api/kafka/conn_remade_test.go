@@ -1,0 +1,98 @@
+package kafka
+
+// A proxy answers keepalives while it holds a request back, so here a connection that is idle stands for one.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/stream/group"
+)
+
+// resetOf is a commit from outside a group, for the first partition of "t".
+func resetOf(name string, at int64) *kmsg.OffsetCommitRequest {
+	return &kmsg.OffsetCommitRequest{Version: 7, Group: name, Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
+		{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: at}}},
+	}}
+}
+
+func resetOver(c *client, name string, at int64) int16 {
+	return ask[*kmsg.OffsetCommitResponse](c, resetOf(name, at)).Topics[0].Partitions[0].ErrorCode
+}
+
+func offsetDeletionOf(name string) *kmsg.OffsetDeleteRequest {
+	return &kmsg.OffsetDeleteRequest{Group: name, Topics: []kmsg.OffsetDeleteRequestTopic{
+		{Topic: "t", Partitions: []kmsg.OffsetDeleteRequestTopicPartition{{}}},
+	}}
+}
+
+func (f *fixture) offsetOf(name string) int64 {
+	return must(f.cfg.Groups.Fetch(f.Context(), name, []group.Partition{{Topic: "t"}}))[0].At
+}
+
+func (f *fixture) eventsOfT() (end record.Offset) {
+	expect(f, "reading the topics", f.others.Sync(f.Context()), nil)
+	f.log.locked(func() { _, end = f.log.partition(f.others.Current().ByName("t"), 0) })
+	return end
+}
+
+func TestADeletionThatAProxyHeldBackSparesANewerTopicIfItsClientWouldAskAgain(t *testing.T) {
+	t.Parallel()
+	for _, software := range []string{"sarama", "kafka-python", "kgo", ""} {
+		f := newFixture(t)
+		held := f.dial()
+		if software != "" {
+			held = f.dialWith(software, "1.0.0")
+		}
+		ask[*kmsg.MetadataResponse](held, &kmsg.MetadataRequest{Version: 1})
+		f.remake()
+		deletion := func() int16 { return ask[*kmsg.DeleteTopicsResponse](held, deletionOfT()).Topics[0].ErrorCode }
+		expect(t, "the error for "+software, deletion(), kerr.NotController.Code)
+		expect(t, "the new topic is there", f.hasTopic("t"), true)
+		expect(t, "the error once it asks again", deletion(), 0)
+	}
+}
+
+func TestAnIdempotentProducersFirstBatchThatAProxyHeldBackStaysOutOfANewerTopic(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	first := f.produce(edited(batchOf("x"), func(b *kmsg.RecordBatch) { b.ProducerID, b.ProducerEpoch, b.FirstSequence = 1, 0, 0 }))
+	held := f.dialWith("librdkafka", "2.16.1")
+	f.remake()
+	expect(t, "reading the topics", f.cfg.Topics.Sync(t.Context()), nil)
+	held.send(first)
+	held.expectClosed()
+	expect(t, "the new topic's events", f.eventsOfT(), 0)
+	expect(t, "the error over a new connection", produced(ask[*kmsg.ProduceResponse](f.dialWith("librdkafka", "2.16.1"), first))[0].ErrorCode, 0)
+}
+
+func TestNoRequestThatAProxyHeldBackUndoesALaterCommitIfItsClientWouldReconnect(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	held := map[*client]kmsg.Request{}
+	for _, software := range []string{"apache-kafka-java", "kgo"} {
+		for _, req := range []kmsg.Request{resetOf("g", 2), resetOf("gone", 2), &kmsg.DeleteGroupsRequest{Groups: []string{"g"}}, offsetDeletionOf("g")} {
+			held[f.dialWith(software, "4.4.0")] = req
+		}
+	}
+	steady := f.dialWith("apache-kafka-java", "4.4.0")
+	time.Sleep(habit.ShortestRequestTimeout) // they give up no sooner
+	for at := range int64(6) {
+		expect(t, "a commit that follows the connection's own", resetOver(steady, "g", at), 0)
+	}
+	expect(t, "the other group's commit", resetOver(steady, "gone", 5), 0)
+	expect(t, "its deletion", ask[*kmsg.DeleteGroupsResponse](steady, &kmsg.DeleteGroupsRequest{Groups: []string{"gone"}}).Groups[0].ErrorCode, 0)
+
+	for c, req := range held {
+		ask[kmsg.Response](c, req)
+		c.expectClosed()
+	}
+	expect(t, "the offset", f.offsetOf("g"), 5)
+	expect(t, "that of the deleted group", f.offsetOf("gone"), -1)
+	expect(t, "a commit over a new connection", resetOver(f.dialWith("kgo", "1.22.5"), "g", 2), 0)
+}

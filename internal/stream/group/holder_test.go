@@ -1,0 +1,112 @@
+package group
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/membership"
+)
+
+// shareOut makes a classic group of consumers, each with some partitions of "t".
+func (w *world) shareOut(b *broker, shares ...[]int32) []membership.Caller {
+	members := make([]membership.Caller, len(shares))
+	var wg sync.WaitGroup
+	for i := range members {
+		wg.Go(func() {
+			join := joinAs("")
+			join.ProtocolType = "consumer"
+			joined := b.Join(w.Context(), "g", join)
+			members[i] = membership.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
+		})
+	}
+	wg.Wait()
+	assignments := map[string][]byte{}
+	for i, m := range members {
+		share := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: "t", Partitions: shares[i]}}}
+		assignments[m.MemberID] = share.AppendTo(nil)
+	}
+	for _, m := range members {
+		wg.Go(func() { b.Sync(w.Context(), "g", membership.Sync{Caller: m, Assignments: assignments}) })
+	}
+	wg.Wait()
+	return members
+}
+
+func TestAMemberCannotCommitForAnothersPartition(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		members := w.shareOut(b, []int32{1, 2}, []int32{0, 2})
+		late, owner := members[0], members[1]
+		w.commit(b, owner, 80)
+
+		// The others are its own, a shared one, and one that is between two owners.
+		var offsets []Offset
+		for index := range int32(4) {
+			offsets = append(offsets, Offset{Partition{"t", index}, groupstore.Offset{At: 10}})
+		}
+		for i, err := range must(b.Commit(w.Context(), "g", b.connect(), late, offsets)) {
+			w.expectOutcome(err, []error{kerr.RebalanceInProgress, nil, nil, nil}[i])
+		}
+		w.expectOutcome(w.try(b, late, 90), kerr.RebalanceInProgress)
+		must(b.Leave(w.Context(), "g", []membership.Caller{owner}))
+		w.expectOutcome(w.try(b, late, 10), kerr.RebalanceInProgress)
+		w.expect(b, 80)
+	})
+}
+
+func TestAClientThatStragglesMayMoveALostPartitionOnlyForward(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		members := w.shareOut(b, []int32{1}, []int32{0})
+		w.commit(b, members[1], 80)
+		straggle := func(at int64) error {
+			commit := Commit{Caller: members[0], Offsets: []Offset{{t0, groupstore.Offset{At: at}}}, Connection: b.connect(), Straggles: true}
+			return must(b.carryOut(w.Context(), "g", commit))[0]
+		}
+		w.expectOutcome(straggle(81), nil)
+		w.expectOutcome(straggle(10), kerr.RebalanceInProgress)
+		w.expect(b, 81)
+	})
+}
+
+func TestAMemberOfAnIncrementalGroupCommitsForAPartitionUntilAnotherHasIt(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		conn := b.connect()
+		callers, held := map[string]membership.Caller{}, map[string]membership.Partitions{}
+		beat := func(id string) {
+			req := membership.HeartbeatRequest{Caller: callers[id], RebalanceTimeout: -1, Owned: held[id], Retell: true}
+			if req.MemberID == "" {
+				req = membership.HeartbeatRequest{Caller: membership.Caller{MemberID: id}, RebalanceTimeout: time.Minute, Topics: []string{"t"}, Owned: membership.Partitions{}}
+			}
+			resp := must(b.ConsumerHeartbeat(w.Context(), "g", conn, req))
+			callers[id], held[id] = membership.Caller{MemberID: id, Generation: resp.Epoch}, resp.Assigned
+			time.Sleep(2 * time.Second)
+		}
+		refusals := func() (n int) {
+			for index := range int32(4) {
+				if err := must(b.Commit(w.Context(), "g", conn, callers["a"], []Offset{{Partition: Partition{"t", index}}}))[0]; err != nil {
+					w.expectOutcome(err, kerr.StaleMemberEpoch)
+					n++
+				}
+			}
+			return n
+		}
+		for _, id := range []string{"a", "a", "b", "b", "a"} {
+			beat(id)
+		}
+		if n := refusals(); n != 0 {
+			w.Fatalf("%d commits were refused before the member had let go", n)
+		}
+		beat("a")
+		beat("b")
+		if n := refusals(); n != 2 {
+			w.Fatalf("%d commits were refused, after two partitions had moved", n)
+		}
+	})
+}
