@@ -19,6 +19,7 @@ var (
 	errBehind      = fmt.Errorf("%w: %w", ErrRefused, sequence.ErrBehind)
 	errCrowded     = fmt.Errorf("%w: %w", ErrRefused, lane.ErrCrowded)
 	errHeld        = fmt.Errorf("%w: %w", ErrRefused, lane.ErrHeld)
+	errOrphaned    = fmt.Errorf("%w: the topic could not be read when the batch was committed", ErrUnknown)
 	errUnavailable = fmt.Errorf("%w: %w", ErrRefused, sequence.ErrUnavailable)
 )
 
@@ -61,7 +62,7 @@ func (w *Writer) answer(running context.Context, o *offer) {
 		if i < len(o.result.Vacated) {
 			vacated = o.result.Vacated[i]
 		}
-		retries := w.answerBlock(o, block, outcomes, vacated)
+		retries := w.answerBlock(running, o, block, outcomes, vacated)
 		outcomes = outcomes[len(block.batches):]
 		// Their originals must be read, which must not hold up the other lanes.
 		if len(retries) > 0 {
@@ -79,8 +80,9 @@ func (w *Writer) showConsumers(o *offer) {
 }
 
 // answerBlock answers all of a block's batches but the retries, which it returns.
-func (w *Writer) answerBlock(o *offer, block *block, outcomes []lane.Outcome, vacated lane.SlotSet) (retries []retry) {
+func (w *Writer) answerBlock(running context.Context, o *offer, block *block, outcomes []lane.Outcome, vacated lane.SlotSet) (retries []retry) {
 	var batches, records int
+	var orphans []*Batch
 	for i, b := range block.batches {
 		outcome := &outcomes[i]
 		var err error
@@ -92,9 +94,9 @@ func (w *Writer) answerBlock(o *offer, block *block, outcomes []lane.Outcome, va
 		}
 
 		switch {
-		case vacated.Has(b.slot):
+		case vacated.Has(b.slot) && !errors.Is(err, topic.ErrNotFound):
 			// Events for a deleted topic went into a slot that nobody reads, and are not confirmed.
-			b.finish(-1, topic.ErrNotFound)
+			orphans = append(orphans, b)
 		case outcome.Repeats || errors.Is(outcome.Err, lane.ErrUsed):
 			retries = append(retries, newRetry(b, *outcome))
 		default:
@@ -103,7 +105,27 @@ func (w *Writer) answerBlock(o *offer, block *block, outcomes []lane.Outcome, va
 	}
 	w.metrics.batches.Add(float64(batches))
 	w.metrics.records.Add(float64(records))
+	if len(orphans) > 0 {
+		w.answerOrphans(running, orphans)
+	}
 	return retries
+}
+
+// answerOrphans is for batches whose topic their sequencer no longer had once they were committed.
+// If its key is only damaged they will be read, so "no such topic" must be known to be true.
+func (w *Writer) answerOrphans(running context.Context, orphans []*Batch) {
+	w.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(running, w.cfg.Timeout)
+		defer cancel()
+		_ = w.cfg.Topics.Sync(ctx) // older topics are sure of less
+		for _, b := range orphans {
+			if w.cfg.Topics.Current().Gone(b.Topic.ID) {
+				b.finish(-1, topic.ErrNotFound)
+			} else {
+				b.finish(-1, errOrphaned)
+			}
+		}
+	})
 }
 
 // refusal takes note of a batch that its sequencer has refused, and returns what its producer is told.
