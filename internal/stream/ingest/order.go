@@ -23,6 +23,9 @@ import (
 // sent meanwhile. So a batch is also refused if, since it may have been sent, this broker
 // has been out of the routing and has found another's write to its partition.
 //
+// After a stall of the catalog, brokers list themselves again one by one, and each shows clients what it has seen so far.
+// Nothing here tells where those were sent. So for a moment any batch is refused that was on its way when another's write was found.
+//
 // A broker that has restarted takes every lane that is elsewhere to have left. But a client
 // greets a broker before it sends, so no write from before the start can be a batch's successor.
 
@@ -38,7 +41,12 @@ type Routing interface {
 	Left(id lane.ID, since time.Time) bool
 	// Lapsed reports whether a lane is here, but this broker has been out of the routing since the moment given.
 	Lapsed(id lane.ID, since time.Time) bool
+	// Disputed reports whether other brokers may be showing a routing that this one has never seen.
+	Disputed() bool
 }
+
+// unreadFor is how long a batch may lie in its socket, which is read at least once for each flush.
+const unreadFor = 250 * time.Millisecond
 
 // laneOrder is what a Writer knows of others' writes to one lane. It is guarded by sequencers.mu.
 type laneOrder struct {
@@ -62,8 +70,12 @@ type guard struct {
 
 // outlasted reports whether g's batch may have waited unread while its producer wrote elsewhere.
 // The routing must have been read since others' writes to its slot were found.
-func (l *laneWriter) outlasted(g guard) bool {
-	return !g.sentAfter.IsZero() && l.order.othersFound[g.slot].After(g.sentAfter) && g.follows.Lapsed(l.id, g.sentAfter)
+func (l *laneWriter) outlasted(g guard, submitted time.Time) bool {
+	found := l.order.othersFound[g.slot]
+	if found.After(submitted.Add(-unreadFor)) && g.follows.Disputed() {
+		return true
+	}
+	return !g.sentAfter.IsZero() && found.After(g.sentAfter) && g.follows.Lapsed(l.id, g.sentAfter)
 }
 
 // guardBlocks returns o's blocks as its sequencer gets them.
@@ -78,7 +90,7 @@ func (o *offer) guardBlocks() []sequence.Block {
 			b := block.batches[at]
 			g := guard{index: int32(first) + at, block: int32(i), slot: b.slot, follows: b.Follows, sentAfter: b.request.SentAfter}
 			// A fresh batch of another producer may have cleared the lane.
-			if l.outlasted(g) {
+			if l.outlasted(g, o.upload.submitted) {
 				block.Batches[at].Withdrawn = true
 				continue
 			}
@@ -183,7 +195,7 @@ func (o *offer) reviewBlock(guards []guard, c *sequence.Claim, synced bool) {
 				l.order.cleared = c.Revision
 			}
 		}
-		if c.Contested[at].Has(g.slot) && (left || l.outlasted(g)) {
+		if c.Contested[at].Has(g.slot) && (left || l.outlasted(g, o.upload.submitted)) {
 			o.withdraw(g.index)
 		}
 	}

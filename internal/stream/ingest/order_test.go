@@ -19,6 +19,7 @@ type lateRouting struct {
 	moved, known bool
 	relisted     bool // until the next read, which sets lapsed
 	lapsed       time.Time
+	disputed     bool
 	reads        int
 	err          error
 }
@@ -35,6 +36,8 @@ func (r *lateRouting) Sync(context.Context) error {
 func (r *lateRouting) Left(lane.ID, time.Time) bool { return r.known }
 
 func (r *lateRouting) Lapsed(_ lane.ID, since time.Time) bool { return r.lapsed.After(since) }
+
+func (r *lateRouting) Disputed() bool { return r.disputed }
 
 func unsequenced(of *topic.Topic, number int32, follows ingest.Routing) ingest.Batch {
 	b := event(of, 0, record.NoProducer, number)
@@ -201,5 +204,21 @@ func TestABatchWithoutASequenceIsWrittenUnlessItsLaneHasLeftAndIsContested(t *te
 		routing.err = errors.New("cut off")
 		expect(t, b.produce(unsequenced(orders, 4, nil)), 4, nil)
 		expect(t, a.produce(unsequenced(orders, 5, routing)), -1, ingest.ErrRefused)
+	})
+}
+
+// Another broker has sent the producer away, by a routing that this one never sees.
+func TestWhileTheRoutingIsDisputedAnOvertakenBatchIsRefusedThoughItsLaneHasNotLeft(t *testing.T) {
+	twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
+		routing := &lateRouting{disputed: true}
+		expect(t, a.produce(unsequenced(orders, 0, routing)), 0, nil)
+		a.onFirstAppend(func(do send) (catalog.Result, error) {
+			b.produce(unsequenced(orders, 3, nil))
+			return do()
+		})
+		expect(t, a.produce(unsequenced(orders, 1, routing)), -1, ingest.ErrOvertaken)
+		time.Sleep(time.Second)
+		expect(t, a.produce(unsequenced(orders, 4, routing)), 2, nil)
+		a.expectLog(t, orders, "-1/0", "-1/3", "-1/4")
 	})
 }

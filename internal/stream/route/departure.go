@@ -14,6 +14,9 @@ import (
 // of its old metadata. Stock clients keep it for five or ten minutes.
 const staleFor = 20 * time.Minute
 
+// disputedFor is how long after a lapse brokers may still differ on who is listed.
+const disputedFor = 3 * time.Second
+
 // A Viewpoint is the routing as the clients of one zone see it. It is comparable.
 type Viewpoint struct {
 	router *Router
@@ -56,6 +59,15 @@ func (v Viewpoint) Left(id lane.ID, since time.Time) bool {
 func (v Viewpoint) Lapsed(id lane.ID, since time.Time) bool {
 	r := v.router
 	return r.news.Load().lapsed.After(since) && r.Current().InZone(v.zone).Lane(id).ID == r.cfg.Self.ID
+}
+
+// Disputed reports whether this broker is out of the routing, or was until just now. In a stall of the catalog all are,
+// and they return one by one. A client may then be sent anywhere, by a table that only one broker ever had.
+func (v Viewpoint) Disputed() bool {
+	r := v.router
+	n := r.news.Load()
+	out := n.wasListed && n.announced[r.cfg.Self] == 0
+	return !v.astray && (out || time.Since(n.lapsed) < disputedFor)
 }
 
 // Departures returns when each lane that was lately routed to this broker left it.
@@ -135,7 +147,7 @@ func presumedPast(topics *topic.Set) map[lane.ID]lanePast {
 // remember notes what the change from one table to the next does to this
 // broker's lanes. The caller holds r.mu, and has not shared next yet.
 func (r *Router) remember(old, next *Table) {
-	// With no broker listed, a table gives every lane to this one. No client has seen that.
+	// With no broker listed, a table gives every lane to this one. Nothing has moved for that: see Disputed.
 	if old == nil || len(old.from.members) == 0 {
 		return
 	}

@@ -144,3 +144,24 @@ func TestALaneThatIsNewerThanABrokerHasNotLeftIt(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRoutingIsDisputedWhileABrokerIsOutOfItAndJustAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := bigTopics(t)
+		r, key := New(cfg), brokerKey(cfg.Self.ID)
+		announce := catalog.Put(key, brokerFormat.Marshal(announcement{Broker: cfg.Self}))
+		for i, step := range []struct {
+			change        catalog.Op
+			atOnce, later bool
+		}{{announce, false, false}, {catalog.Delete(catalog.Key(key)), true, true}, {announce, true, false}} {
+			if err := errors.Join(r.commit(t.Context(), nil, step.change), r.Sync(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+			atOnce := r.From(anyZone).Disputed()
+			time.Sleep(disputedFor)
+			if later := r.From(anyZone).Disputed(); atOnce != step.atOnce || later != step.later {
+				t.Errorf("after step %d it is disputed: %v at once, and %v later", i, atOnce, later)
+			}
+		}
+	})
+}

@@ -168,6 +168,8 @@ func (r *lateRouting) Sync(context.Context) error {
 func (r *lateRouting) Left(lane.ID, time.Time) bool   { return r.known.Load() }
 func (r *lateRouting) Lapsed(lane.ID, time.Time) bool { return false }
 
+func (r *lateRouting) Disputed() bool { return false }
+
 // The producer follows its lane to another broker, while the first still has a batch of it.
 func refusesOvertakenBatches(w *world) {
 	old, orders := w.newTopic(1)
