@@ -14,10 +14,6 @@ func TestADamagedGenerationExpiresNoGroup(t *testing.T) {
 	play(t, "damage/damaged_generation_expires_groups.py")
 }
 
-func TestALateBatchWithoutAcksDropsNoneBehindIt(t *testing.T) {
-	play(t, "core/one-late-batch-drops-all-behind-it")
-}
-
 func TestARestoreFromAnOldFileKeepsTheEventsFromJustBeforeARestart(t *testing.T) {
 	play(t, "operator/old_file_tail.py", "slow", "--restart")
 }

@@ -18,14 +18,6 @@ func TestADenialCoversSalvagedEvents(t *testing.T) {
 	play(t, "operator/salvage_bypasses_denial.py")
 }
 
-func TestAStoredBatchIsNotRefusedForADamagedTopic(t *testing.T) {
-	play(t, "damage/stored_batch_is_refused.py")
-}
-
-func TestAPauseOfTheCatalogReordersNoProducer(t *testing.T) {
-	play(t, "core/disagreeing-metadata-reorders-a-producer")
-}
-
 func TestDuckDBInATransactionGetsNamesAndFilesOfOneMoment(t *testing.T) {
 	play(t, "tables/duckdb_transaction.py")
 }

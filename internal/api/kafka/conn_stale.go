@@ -28,11 +28,14 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
 const (
 	// shortestAbsence is less than a silent broker takes to drop out of the routing.
 	shortestAbsence = time.Second
+	// wakingTime is more than a broker needs after an absence to write again.
+	wakingTime = 3 * time.Second
 	// kernelTick is the most by which the kernel overstates a connection's age.
 	kernelTick = 10 * time.Millisecond
 	// staleSweepPeriod is how soon an idle connection is closed after an absence. Many
@@ -156,6 +159,16 @@ func (c *conn) dateBatches(r *request) error {
 		return nil
 	}
 	return c.closeIfStale()
+}
+
+// failedInALapse reports whether a batch failed while this broker was paused or out of the routing, and that is over.
+// To close its connection would gain nothing, and lose all that its producer has sent meanwhile.
+func (c *conn) failedInALapse(r *request, err error) bool {
+	router := c.server.cfg.Router
+	passing := errors.Is(err, ingest.ErrUnknown) || errors.Is(err, ingest.ErrRefused)
+	// A broker that has just woken reads on before it can write again.
+	since := r.arrived.Add(-wakingTime)
+	return passing && (router.AwaySince(since) || router.LastLapse().After(since))
 }
 
 // changing is decoded for a request that changes topics, users, ACLs or quotas.

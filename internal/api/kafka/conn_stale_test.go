@@ -14,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -174,6 +175,30 @@ func TestAnAbsenceLosesNoEventOfAProducerThatAwaitsNoReplies(t *testing.T) {
 		_, end := f.log.partition(f.topic, 0)
 		expect(t, "the events", end, 3)
 	})
+}
+
+func TestALateBatchWithoutAcksDropsNoneBehindIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, awaitRouting)
+	f.announce(route.Broker{ID: 8})
+	lapse := f.beListed()
+	f.log.judge = func(b *ingest.Batch) error {
+		if b.Count == 2 {
+			return ingest.ErrUnknown
+		}
+		return nil
+	}
+	producer, late := f.dialWith("librdkafka", "2.16.1"), f.produce(batchOf("timed", "out"))
+	late.Acks = 0
+	f.log.pause()
+	must(producer.Write(framed(late, 0)))
+	f.await("it is submitted", func() bool { return f.log.holding() == 1 })
+	lapse()
+	expect(t, "reading the routing", f.cfg.Router.Sync(t.Context()), nil)
+	f.log.resume()
+
+	f.sendUnheard(producer)
+	expect(t, "the events", f.eventsOfT(), 1)
 }
 
 func TestAConnectionThatIsKeptForItsUnheardEventsCarriesOutNothingStale(t *testing.T) {

@@ -3,7 +3,7 @@ package kafka
 // Produce, versions 0 to 13: decode, admit, append, answer.
 //
 //   - Any broker takes any partition, but for refusals after a move (redirect.go, produce_order.go).
-//   - acks=1 is acks=all. With acks=0 a failure closes the connection, as in Kafka.
+//   - acks=1 is acks=all. With acks=0 a failure closes the connection, as in Kafka, unless its cause is over.
 //   - Versions 0 to 2 take only the record format of Kafka 0.11 and later. They are
 //     advertised because some clients do not compress for a broker without them.
 //   - The request's timeout is ignored: the write path has its own.
@@ -72,7 +72,7 @@ func (c *conn) answerProduce(r *request, out *encoder) error {
 			c.server.metrics.failed(r, b.Err)
 
 			// Closing the connection is the only way to tell a client that reads no replies.
-			if p.acks == 0 {
+			if p.acks == 0 && !c.failedInALapse(r, b.Err) {
 				return fmt.Errorf("%w: %v", dropUnheard, b.Err)
 			}
 		}
