@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
@@ -18,6 +19,10 @@ func (s *Server) listGroups(ctx context.Context, who *caller, req *kmsg.ListGrou
 		return len(filter) == 0 || slices.ContainsFunc(filter, func(want string) bool { return strings.EqualFold(want, value) })
 	}
 	groups, err := s.cfg.Groups.List(ctx)
+	// Nobody knows whether this client has had them from the successor too, so either answer could be wrong.
+	if len(groups) > 0 && s.cfg.Router.HandingOver() && who.groups.client.Profile().KeepsRepeatedGroups {
+		groups, err = nil, kerr.CoordinatorLoadInProgress
+	}
 	resp := &kmsg.ListGroupsResponse{ErrorCode: groupCode(err)}
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		if who.onCluster(access.Describe) != nil && who.onGroup(access.Describe, name) != nil {

@@ -103,6 +103,7 @@ type Router interface {
 	Avoided() bool
 	Sync(context.Context) error
 	AwaySince(time.Time) bool
+	HandingOver() bool
 	LastLapse() time.Time
 	Confirm(context.Context, []route.Broker)
 	From(zone string) route.Viewpoint

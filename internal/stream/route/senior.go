@@ -75,6 +75,12 @@ func (r *Router) Senior() bool {
 	return s.senior || len(s.tenures) == 0 || time.Since(s.retired) < seniorHandover
 }
 
+// HandingOver reports whether this broker is the Senior only because it was until just now. Its successor is one too.
+func (r *Router) HandingOver() bool {
+	s := r.news.Load().seniority
+	return !s.senior && time.Since(s.retired) < seniorHandover
+}
+
 // elder returns the last to be listed of the brokers that are ahead of this one.
 func (s seniority) elder() (_ monitoredPeer, exists bool) {
 	if len(s.ahead) == 0 {

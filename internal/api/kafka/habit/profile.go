@@ -51,6 +51,8 @@ type Profile struct {
 	ResendsChanges bool
 	// ResendsToCoordinator: so it does with a request about a group that gets NOT_COORDINATOR.
 	ResendsToCoordinator bool
+	// KeepsRepeatedGroups: it joins the brokers' lists of groups as they are.
+	KeepsRepeatedGroups bool
 	// OutlivesReplicas: it goes back to the leader when its preferred read replica fails. Another
 	// might stay with that for as long as it trusts the hint, which can be half an hour.
 	OutlivesReplicas bool
@@ -108,7 +110,7 @@ func profileOf(name, version string) Profile {
 	case sarama:
 		return Profile{mayRestamp: true, isSarama: true, followsController: true}
 	case kafkaPython:
-		return Profile{followsController: true}
+		return Profile{KeepsRepeatedGroups: true, followsController: true}
 	case tarnsTools:
 		return Profile{IgnoresMetadata: true}
 	}
@@ -116,7 +118,7 @@ func profileOf(name, version string) Profile {
 	// Applications can give librdkafka any name, so only those above rule it out. Up to 1.5.0 it never
 	// retries a storage error. Before 1.4 it gave no name, so a lower version is its binding's.
 	failsOnStorageErrors := librdkafkaSince(name, version, 1, 4) && !librdkafkaSince(name, version, 1, 6)
-	p := Profile{CountsOnlyStorageErrors: !failsOnStorageErrors, AsksForOffsetsAgainAfter: kerr.CoordinatorLoadInProgress}
+	p := Profile{CountsOnlyStorageErrors: !failsOnStorageErrors, KeepsRepeatedGroups: true, AsksForOffsetsAgainAfter: kerr.CoordinatorLoadInProgress}
 	if librdkafkaSince(name, version, 1, 6) {
 		// Only this one also makes it look for another coordinator, but other libraries may not know it here.
 		p.AsksForOffsetsAgainAfter = kerr.KafkaStorageError
