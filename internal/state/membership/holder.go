@@ -16,8 +16,8 @@ import (
 // for one after it is out of its assignment, and before the next owner gets it.
 func (r *Roster) Strays(memberID string, topics *topic.Set, p Partitions) (unheld, taken Partitions) {
 	own := r.seats[memberID]
-	if own == nil {
-		return nil, nil
+	if own == nil || !r.Incremental && r.ProtocolType != consumerType {
+		return nil, nil // there is no telling
 	}
 	unheld = r.notHeld(own, topics, p)
 	free := unheld
@@ -43,9 +43,6 @@ func (r *Roster) ErrLost() error {
 func (r *Roster) notHeld(s *seat, topics *topic.Set, p Partitions) Partitions {
 	if r.Incremental {
 		return p.without(s.Assigned).without(s.Revoking)
-	}
-	if r.ProtocolType != consumerType {
-		return p
 	}
 	// Every version of the consumer protocol begins an assignment with its partitions.
 	lists := map[topic.ID][]int32{}

@@ -63,6 +63,8 @@ type Member struct {
 	ClientHost       string        `json:"ClientHost,omitempty"`
 	SessionTimeout   time.Duration `json:"SessionTimeout"`
 	RebalanceTimeout time.Duration `json:"RebalanceTimeout"`
+	// Silence is how much of its session has surely passed while some coordinator listened.
+	Silence time.Duration `json:"Silence,omitempty"`
 
 	Protocols  []Protocol                 `json:"Protocols,omitempty"`  // in a classic group
 	Assignment []byte                     `json:"Assignment,omitempty"` // in a classic group
@@ -75,6 +77,7 @@ type seat struct {
 	expires          time.Time // of its session, unless it is waiting
 	joining, syncing Ticket    // its request that waits for the others, or zero
 	revokeBy         time.Time // when it is put out if it is still Revoking
+	inherited        bool      // this coordinator has not heard from it
 	told             bool      // this coordinator has sent it its Assigned
 	asked            bool      // this coordinator has refused a beat, to learn what it holds
 	vetted           vetting
@@ -176,7 +179,7 @@ func (r *Roster) Changes() *Change {
 func (r *Roster) Apply(change *Change) {
 	r.Header, r.storedHeader = change.Header, change.Header
 	for _, m := range change.Members {
-		r.seats[m.ID], r.stored[m.ID] = &seat{Member: m}, m
+		r.seats[m.ID], r.stored[m.ID] = &seat{Member: m, inherited: true}, m
 	}
 	for _, id := range change.Left {
 		delete(r.seats, id)
@@ -184,11 +187,11 @@ func (r *Roster) Apply(change *Change) {
 	}
 }
 
-// Resume starts every timeout afresh. Members are not to blame for time in
+// Resume starts every timeout afresh, less the Silence that is stored. Members are not to blame for time in
 // which nobody was listening to them.
 func (r *Roster) Resume(now time.Time) {
 	for _, s := range r.seats {
-		s.heard(now)
+		s.expires = now.Add(s.SessionTimeout - s.Silence)
 		s.revokeBy = now.Add(s.RebalanceTimeout)
 	}
 	r.deadline = now.Add(r.rebalanceTimeout())
@@ -208,11 +211,28 @@ func (r *Roster) Silences(now time.Time) map[string]time.Duration {
 // CountSilences takes an earlier roster's Silences off the sessions that Resume has just started.
 func (r *Roster) CountSilences(silences map[string]time.Duration) {
 	for id, s := range r.seats {
-		s.expires = s.expires.Add(-silences[id])
+		s.expires = s.expires.Add(-max(0, silences[id]-s.Silence))
 	}
 }
 
-func (s *seat) heard(now time.Time) { s.expires = now.Add(s.SessionTimeout) }
+func (s *seat) heard(now time.Time) {
+	s.expires = now.Add(s.SessionTimeout)
+	s.Silence = 0
+	s.inherited = false
+}
+
+// noteSilence keeps Silence up to date in quarters of a session, and returns when the next one ends.
+// It counts only for a member that has yet to come to this coordinator. So a steady group writes
+// nothing, and after one change of coordinator, whose fault it may have been, sessions are whole.
+func (s *seat) noteSilence(now time.Time) (next time.Time) {
+	quarter := s.SessionTimeout / 4
+	if !s.inherited || s.waiting() || quarter <= 0 {
+		return time.Time{}
+	}
+	began := s.expires.Add(-s.SessionTimeout)
+	s.Silence = now.Sub(began).Truncate(quarter)
+	return began.Add(s.Silence + quarter)
+}
 
 func (s *seat) waiting() bool { return s.joining != 0 || s.syncing != 0 }
 
@@ -237,6 +257,7 @@ func (r *Roster) Tick(now time.Time) time.Time {
 		consider(expires)
 	}
 	for _, s := range r.seats {
+		consider(s.noteSilence(now))
 		if consider(s.expires); s.Revoking != nil {
 			consider(s.revokeBy)
 		}

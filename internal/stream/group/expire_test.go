@@ -1,12 +1,10 @@
 package group
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/membership"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestOffsetsExpireOnlyAfterAWholePeriodWithoutMembersOrCommits(t *testing.T) {
@@ -76,7 +74,7 @@ func TestExpiryRunsByTheGivenClockAlone(t *testing.T) {
 
 // Its partitions are read by nobody meanwhile.
 func TestAMemberThatIsGoneLosesItsSeatThoughCoordinatorsKeepChanging(t *testing.T) {
-	const session, between = 45 * time.Second, 30 * time.Second
+	const between = 30 * time.Second // of a session of 45
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
 		must(b.ConsumerHeartbeat(w.Context(), "g", b.connect(), membership.HeartbeatRequest{Caller: membership.Caller{MemberID: "gone"}, Topics: []string{"t"}}))
@@ -88,18 +86,14 @@ func TestAMemberThatIsGoneLosesItsSeatThoughCoordinatorsKeepChanging(t *testing.
 			})
 			return n
 		}
-		var verdict error
-		for changes := 1; changes <= 4; changes++ {
+		for range 4 {
 			time.Sleep(between)
 			b.kill()
 			b = w.start(sighted)
-			if verdict = nil; seats() > 0 {
-				verdict = fmt.Errorf("it has its seat after %v of silence", time.Duration(changes)*between)
-			}
+			seats() // so that it takes the group
 		}
-		if time.Sleep(session + time.Second); seats() > 0 {
-			w.Fatal("it has its seat a whole session after the last change")
+		if seats() > 0 {
+			w.Errorf("it has its seat after %v of silence", 4*between)
 		}
-		knownbug.Shows(w, verdict)
 	})
 }
