@@ -4,7 +4,7 @@
 // and answers only once the catalog has taken the result by compare-and-swap.
 // If that fails or its outcome is unknown, the broker forgets the group and
 // refuses all who wait. It never decides the same request again, because by then
-// the client may have gone elsewhere and committed something newer.
+// the client may have gone elsewhere and committed something newer. The one exception is doSeek.
 //
 // A group is not disturbed by what does not concern it. Its writes depend on its own head
 // alone, reads of offsets outlive a failed write, and so does a member's silence.

@@ -43,6 +43,8 @@ type call struct {
 	heartbeat bool
 	// onlyReads says that run needs nothing but what is stored, so any broker can answer from the catalog.
 	onlyReads bool
+	// takesGroup says that it is served even if the routing names another coordinator. That is only a hint.
+	takesGroup bool
 
 	ctx   context.Context
 	done  chan error
@@ -198,7 +200,7 @@ func (g *group) prepare(ctx context.Context, batch []*call) error {
 			return err
 		}
 	}
-	if !g.c.mine(g.name, g.Head) {
+	if !g.c.mine(g.name, g.Head) && !slices.ContainsFunc(batch, func(k *call) bool { return k.takesGroup }) {
 		return kerr.NotCoordinator
 	}
 	// A group may name topics that this broker has not heard of, and it would

@@ -78,7 +78,11 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		decidedBy = g.topics
 		return nil
 	}}
-	if err := c.do(ctx, name, k); err != nil {
+	do := c.do
+	if commit.continuesSeeks() {
+		do = c.doSeek
+	}
+	if err := do(ctx, name, k); err != nil {
 		return nil, Receipt{}, err
 	}
 	// An offset that was stored for a deleted topic's id would never be seen again. See Coordinator.commit.
@@ -167,7 +171,7 @@ func (g *group) makeRoomForOffsets(client limit.Client, offsets []Offset) error 
 // mayCommit says whether a caller may commit these offsets.
 func (g *group) mayCommit(now time.Time, who membership.Caller, offsets []Offset) error {
 	err := g.Roster.MayCommit(now, who)
-	if err == kerr.StaleMemberEpoch && g.Roster.HeldSince(who, g.partitionsOf(offsets)) {
+	if errors.Is(err, kerr.StaleMemberEpoch) && g.Roster.HeldSince(who, g.partitionsOf(offsets)) {
 		return nil
 	}
 	return err

@@ -13,8 +13,12 @@ package group
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -32,6 +36,25 @@ type seekRun struct {
 	hasRewound bool
 	due        time.Time // when to look whether it has ended
 	confirmed  bool      // its last seek was confirmed by the last look
+}
+
+// continuesSeeks reports whether a commit may be the next of a run, before anything is known of its group.
+func (commit *Commit) continuesSeeks() bool {
+	return commit.SeeksOneByOne && commit.Positioning && len(commit.Offsets) == 1 && !commit.fromOutside()
+}
+
+// doSeek is do for a commit that continuesSeeks. Its client would neither send it again nor take it elsewhere, so it is
+// decided here, as often as that fails. Each decision checks its age and its member anew, as if it had only just arrived.
+func (c *Coordinator) doSeek(ctx context.Context, name string, k *call) error {
+	k.takesGroup = true
+	deadline := time.Now().Add(seekTimeout)
+	pause := backoff.Backoff{Min: minResendPause, Max: maxResendPause}
+	for {
+		err := c.do(ctx, name, k)
+		if !errors.Is(err, kerr.CoordinatorNotAvailable) || ctx.Err() != nil || !time.Now().Before(deadline) || pause.Wait(ctx) != nil {
+			return err
+		}
+	}
 }
 
 // noteSeek reports whether a member's commit, which has made this move, is a seek, and if so extends the run.

@@ -202,3 +202,28 @@ func TestSeekOverAnOlderConnectionIsTakenThoughKafkaJSHasItsOwnAssignerAndClient
 func TestSeekOverAnOlderConnectionIsTakenThoughAnotherMemberHadReconnected(t *testing.T) {
 	seekOverAnOlderConnection(t, 2)
 }
+
+// KafkaJS would drop the seek, and report success.
+func TestTheNextSeekOfARunOutlastsAStallOfTheCatalog(t *testing.T) {
+	for name, stall := range map[string]func(w *world, b *broker) (asked *broker){
+		"a monitor's read has failed, and dropped the group": func(w *world, b *broker) *broker {
+			b.link.CutOff(true)
+			time.AfterFunc(12*time.Second, func() { b.link.CutOff(false) })
+			_, _ = b.FetchAll(w.Context(), "g")
+			return b
+		},
+		"another broker has the group": func(w *world, _ *broker) *broker { return w.start(sighted) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				first := w.start(sighted)
+				member, _ := w.readTo100(first)
+				b := stall(w, first)
+				commit := Commit{Caller: member, Offsets: offsetIn(0, 10), Connection: b.connect(), Arrived: time.Now(), SeeksOneByOne: true, Positioning: true}
+				_, err := b.carryOut(w.Context(), "g", commit)
+				w.expectOutcome(err, nil)
+				w.expect(first, 10)
+			})
+		})
+	}
+}
