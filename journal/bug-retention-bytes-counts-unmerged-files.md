@@ -13,10 +13,10 @@ While it is there, its start may rise at each pass and not once in an eighth, so
 
 **Tests.** `TestATrickleKeepsItsLimitOnceItIsMerged` and `TestRetentionBytesDoesNotGoByTinyFilesThatAwaitTheirMerge` fail without the fix. `TestWhatIsKeptForFearOfAMergeStaysWithinTheBound` holds it to the upper bound.
 
-## What is still open
+## What stayed open
 
 If the unmerged files hold much more than 6 MiB of events and fill the limit, the allowance runs out. With 24 MB of like events in 60 files and a limit of 100,000 bytes, what is left merges to 20,221.
-`TestAFastStreamOfLikeEventsKeepsItsLimitOnceItIsMerged` shows it, and is expected to fail. These were weighed, and not built:
+`TestAFastStreamOfLikeEventsKeepsItsLimitOnceItIsMerged` showed it. These were weighed, and the last [was built later](bug-a-merge-shrinks-below-retention-bytes.md):
 
 | Option | Why not |
 |---|---|

@@ -142,7 +142,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	room := &fold.LayoutRoom{Catalog: cat, Limits: cfg.Limits}
 	damaged := repair.NewSuspects[lane.ID]()
 	folder := fold.New(fold.Config{
-		Catalog: cat, Store: store, Cluster: member, Topics: topics, Schemas: schemas, LayoutRoom: room,
+		Catalog: cat, Store: store, Cluster: member, Topics: topics, Index: pages, Schemas: schemas, LayoutRoom: room,
 		MemoryBytes: cfg.foldBytes(), Proposed: committer.Nudge, Damaged: damaged.Add, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	monitor := health.New(health.Config{
@@ -189,7 +189,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	}
 	sizes := expire.NewSizes(expire.SizesConfig{
 		Deleter: expire.Deleter{Catalog: cat, Cluster: member, Topics: topics, Index: pages},
-		Store:   store, Grace: cfg.Grace, Owns: crew.OwnsBand, Logger: cfg.Logger,
+		Store:   store, Merges: merger, Grace: cfg.Grace, Owns: crew.OwnsBand, Logger: cfg.Logger,
 	})
 
 	reporter := nodestats.Reporter{

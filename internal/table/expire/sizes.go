@@ -3,6 +3,9 @@ package expire
 // retention.bytes limits what each partition takes in table files. Only a file's footer tells how
 // it is shared among its partitions, and a commit must not wait for reads, so this has a loop of
 // its own. It only raises the starts, as DeleteRecords does. See journal/retention-by-size.md.
+//
+// A merge can make files many times smaller, so a start rises only on sizes that no merge will undo.
+// Where that leaves a partition over its limit, the merge is asked for at once.
 
 import (
 	"context"
@@ -26,7 +29,7 @@ import (
 
 const (
 	// Passes come four times in a grace period, within these bounds.
-	minSizesPause, maxSizesPause = time.Second, time.Minute
+	minSizesPause, maxSizesPause = time.Second, 30 * time.Second
 	// maxFooterReads is how many footers are read at once.
 	maxFooterReads = 16
 	// sliceCacheBytes holds the slices of a few terabytes of events. Beyond that, footers are read again.
@@ -39,9 +42,18 @@ const (
 	leastRecordBytes = 7
 )
 
+// Merges is what Sizes needs of package merge.
+type Merges interface {
+	// Stretches divides all of a chain's files into those that may yet become one.
+	Stretches(t *topic.Topic, band index.Band, files []*index.Node) [][]*index.Node
+	// Hurry has each stretch merged soon. It is a hint.
+	Hurry(id topic.ID, band index.Band)
+}
+
 // SizesConfig is what Sizes needs.
 type SizesConfig struct {
 	Deleter Deleter
+	Merges  Merges
 	Store   objstore.Store
 	Grace   time.Duration
 	Owns    func(index.Band) bool // a hint: whether the band is this node's
@@ -119,56 +131,68 @@ func (s *Sizes) applyTo(ctx context.Context, t *topic.Topic, fitted map[sizedCha
 			continue
 		}
 		chain := sizedChain{t, band, roots[0].Revision}
-		if !s.fitted[chain] {
-			if err := s.fit(ctx, t, roots[0], band); err != nil {
+		fits := s.fitted[chain]
+		if !fits {
+			if fits, err = s.fit(ctx, t, roots[0], band); err != nil {
 				return err
 			}
 		}
-		fitted[chain] = true
+		if !fits {
+			s.Merges.Hurry(t.ID, band)
+		}
+		fitted[chain] = fits
 	}
 	return nil
 }
 
-// fit raises the starts of a chain's partitions that are over the limit.
-func (s *Sizes) fit(ctx context.Context, t *topic.Topic, root *index.Root, band index.Band) error {
+// fit raises the starts of a chain's partitions that are over the limit. It reports false if one stays over it until a merge.
+func (s *Sizes) fit(ctx context.Context, t *topic.Topic, root *index.Root, band index.Band) (fits bool, _ error) {
 	limit := t.Config.RetentionBytes()
 	starts, err := s.Deleter.Index.Starts(ctx, root)
 	if err != nil {
-		return err
+		return false, err
 	}
+	counts := func(file *index.Node) bool { return file.HasObject() && !file.AllBelow(starts) }
 	var files []*index.Node
 	var chainBytes int64
 	for file, err := range s.Deleter.Index.Walk(ctx, root, band, func(*index.Node) bool { return true }) {
 		if err != nil {
-			return err
+			return false, err
 		}
-		if file.HasObject() && !file.AllBelow(starts) {
-			files = append(files, file)
+		files = append(files, file)
+		if counts(file) {
 			chainBytes += file.Size
 		}
 	}
 	if chainBytes <= limit {
-		return nil // even if one partition had it all
+		return true, nil // even if one partition had it all
 	}
 
 	chain := make([][]slice, len(files))
 	var reads errgroup.Group
 	reads.SetLimit(maxFooterReads)
 	for i, file := range files {
+		if !counts(file) {
+			continue
+		}
 		reads.Go(func() (err error) {
 			chain[i], err = s.slices.Get(ctx, file.Object, func() ([]slice, error) { return s.readSlices(ctx, file) })
 			return err
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return err
+		return false, err
 	}
-	raised := startsWithin(chain, starts, limit)
+	var merged [][]slice
+	for _, stretch := range s.Merges.Stretches(t, band, files) {
+		merged = append(merged, leastOnceMerged(chain[len(merged):][:len(stretch)])...)
+	}
+	raised, fits := safeStarts(chain, merged, starts, limit)
 	if len(raised) == 0 {
-		return nil
+		return fits, nil
 	}
 	_, err = s.Deleter.expireIf(ctx, t.ID, raised, func(now topic.Config) bool { return now.RetentionBytes() <= limit })
-	return err
+	return fits, err
 }
 
 func (s *Sizes) readSlices(ctx context.Context, file *index.Node) ([]slice, error) {
@@ -247,9 +271,8 @@ func (t *tally) add(s slice, limit int64) {
 	}
 }
 
-// startsWithin returns the new start of each partition that is over the limit by more than the slack.
-// chain has each file's slices, oldest first. What a partition keeps is never less than the limit.
-func startsWithin(chain [][]slice, starts index.Offsets, limit int64) map[int32]record.Offset {
+// tallyUp returns a tally for each partition. chain has each file's slices, oldest first.
+func tallyUp(chain [][]slice, starts index.Offsets, limit int64) map[int32]tally {
 	tallies := map[int32]tally{}
 	for _, file := range slices.Backward(chain) {
 		for _, s := range slices.Backward(file) {
@@ -261,12 +284,58 @@ func startsWithin(chain [][]slice, starts index.Offsets, limit int64) map[int32]
 			tallies[s.partition] = t
 		}
 	}
+	return tallies
+}
+
+// startsWithin returns the start that would do for each partition that is over the limit by more than the slack.
+// What a partition keeps is never less than the limit, by the sizes in chain.
+func startsWithin(chain [][]slice, starts index.Offsets, limit int64) map[int32]record.Offset {
 	raised := map[int32]record.Offset{}
-	for partition, t := range tallies {
+	for partition, t := range tallyUp(chain, starts, limit) {
 		due := t.excess > limit/slackShare || t.beyond > spareEventBytes
 		if due && t.start > 0 {
 			raised[partition] = t.start
 		}
 	}
 	return raised
+}
+
+// leastOnceMerged returns the slices of files that may become one, at the least that they will then take.
+// That file is no smaller than the largest of them, and the others may only repeat its values.
+func leastOnceMerged(stretch [][]slice) [][]slice {
+	if len(stretch) == 1 {
+		return stretch
+	}
+	least := make([][]slice, len(stretch))
+	sizes := make([]int64, len(stretch))
+	for i, file := range stretch {
+		for _, s := range file {
+			sizes[i] += s.bytes
+			s.bytes = min(s.bytes, 1)
+			least[i] = append(least[i], s)
+		}
+	}
+	largest := slices.Index(sizes, slices.Max(sizes))
+	least[largest] = stretch[largest]
+	return least
+}
+
+// safeStarts returns the new starts of the partitions that are over the limit now, and reports whether those bring all within it.
+// Each keeps its limit by the sizes in merged.
+func safeStarts(now, merged [][]slice, starts index.Offsets, limit int64) (raised map[int32]record.Offset, fits bool) {
+	raised = map[int32]record.Offset{}
+	after := slices.Clone(starts)
+	safe := tallyUp(merged, starts, limit)
+	for partition, wanted := range startsWithin(now, starts, limit) {
+		start := min(wanted, safe[partition].start)
+		if start == 0 {
+			continue
+		}
+		raised[partition] = start
+		for len(after) <= int(partition) {
+			after = append(after, 0)
+		}
+		after[partition] = start
+	}
+	return raised, len(startsWithin(now, after, limit)) == 0
 }

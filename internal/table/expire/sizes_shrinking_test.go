@@ -9,7 +9,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestWhatIsKeptForFearOfAMergeStaysWithinTheBound(t *testing.T) {
@@ -47,7 +46,9 @@ func TestATrickleKeepsItsLimitOnceItIsMerged(t *testing.T) {
 }
 
 func TestAFastStreamOfLikeEventsKeepsItsLimitOnceItIsMerged(t *testing.T) {
-	knownbug.Shows(t, shortfallOnceMerged(t, 400))
+	if err := shortfallOnceMerged(t, 400); err != nil {
+		t.Error(err)
+	}
 }
 
 // shortfallOnceMerged applies a limit to 60 folded files of events that are much alike, and writes the rest as one file.
@@ -79,7 +80,8 @@ func shortfallOnceMerged(t *testing.T, eventsPerFile record.Offset) error {
 		must(err)
 		chain = append(chain, markShrinking(slicesOf(footer.Groups), false))
 	}
-	start := startsWithin(chain, nil, limit)[0]
+	raised, _ := safeStarts(chain, leastOnceMerged(chain), nil, limit)
+	start := raised[0]
 	if merged := len(write(start, files*eventsPerFile)); start > 0 && merged < limit {
 		return fmt.Errorf("%d events have gone, and the rest take %d bytes of %d", start, merged, limit)
 	}

@@ -64,9 +64,18 @@ func startAfterApplyingSizes(t *testing.T, meanwhile topic.Config) record.Offset
 	reader := index.NewReader(w.Store, 1<<20)
 	w.Must(expire.NewSizes(expire.SizesConfig{
 		Deleter: expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: unaware, Index: reader},
-		Store:   store, Owns: func(index.Band) bool { return true },
+		Store:   store, Merges: oneStretch{}, Owns: func(index.Band) bool { return true },
 	}).Apply(t.Context()))
 	starts, err := reader.Starts(t.Context(), w.Table(own).Root)
 	w.Must(err)
 	return starts.At(0)
+}
+
+// oneStretch stands for a merger that will join all of a chain's files, some day.
+type oneStretch struct{}
+
+func (oneStretch) Hurry(topic.ID, index.Band) {}
+
+func (oneStretch) Stretches(_ *topic.Topic, _ index.Band, files []*index.Node) [][]*index.Node {
+	return [][]*index.Node{files}
 }

@@ -29,7 +29,7 @@ func TestRetentionBytesDoesNotGoByTinyFilesThatAwaitTheirMerge(t *testing.T) {
 		reader := index.NewReader(w.Store, 1<<20)
 		w.Must(expire.NewSizes(expire.SizesConfig{
 			Deleter: expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: topics, Index: reader},
-			Store:   w.Store, Owns: func(index.Band) bool { return true },
+			Store:   w.Store, Merges: oneStretch{}, Owns: func(index.Band) bool { return true },
 		}).Apply(t.Context()))
 		starts, err := reader.Starts(t.Context(), w.Table(own).Root)
 		w.Must(err)

@@ -32,6 +32,7 @@ type Config struct {
 	Store       objstore.Store
 	Cluster     *cluster.Cluster
 	Topics      *topic.Registry
+	Index       *index.Reader
 	Schemas     Schemas
 	LayoutRoom  *LayoutRoom
 	MemoryBytes int64

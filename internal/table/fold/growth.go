@@ -24,7 +24,7 @@ const maxTailSpills = 60
 // growthTimeout bounds how long the band's other tables wait for noticeGrowth.
 const growthTimeout = time.Second
 
-// noticeGrowth makes due the tables whose tail has outgrown what the pacer expected.
+// noticeGrowth makes due the tables whose tail has outgrown what the pacer expected, or holds up a deletion.
 // It looks once in a defaultLag, and only at tables with a longer one.
 //
 // It is a hint. If it cannot tell, the tables' next rounds meet the error and report it.
@@ -67,10 +67,60 @@ func (b *band) noticeGrowth(ctx context.Context) {
 		tail.bytes += backlog.Bytes()
 		tails[owners[i]] = tail
 	}
+	tailBytes := map[*topic.Topic]int64{}
 	for t, tail := range tails {
 		entriesInAllBands := tail.entries * int64(len(t.Shares())) / tail.lanes
 		if tail.bytes > maxTailBytes || entriesInAllBands > maxTailEntries {
 			b.pacer.makeDue(t.ID)
+		} else if tail.entries > 0 {
+			tailBytes[t] = tail.bytes
 		}
 	}
+	b.noticeDeletions(ctx, tailBytes)
+}
+
+// noticeDeletions makes due the tables that may have to lose events, since only those in files can go.
+func (b *band) noticeDeletions(ctx context.Context, tailBytes map[*topic.Topic]int64) {
+	var topics []*topic.Topic
+	var ids []topic.ID
+	for t := range tailBytes {
+		topics = append(topics, t)
+		ids = append(ids, t.ID)
+	}
+	if len(ids) == 0 {
+		return
+	}
+	roots, _, err := index.ReadRoots(ctx, b.Catalog, catalog.Latest, ids...)
+	if err != nil {
+		return
+	}
+	for i, t := range topics {
+		limit := t.Config.RetentionBytes()
+		mayBeFull := limit != topic.Unbounded && roots[i].Iceberg.Bytes+tailBytes[t] > limit
+		if mayBeFull || b.hasStartInTail(ctx, t, roots[i]) {
+			b.pacer.makeDue(t.ID)
+		}
+	}
+}
+
+// hasStartInTail reports whether DeleteRecords is known to have passed the end of the band's files.
+func (b *band) hasStartInTail(ctx context.Context, t *topic.Topic, root *index.Root) bool {
+	starts, err := b.Index.Starts(ctx, root)
+	if err != nil {
+		return false
+	}
+	for i, start := range starts {
+		partition := int32(i)
+		if start == 0 || partition >= t.Partitions {
+			continue
+		}
+		if id, _ := t.Place(partition); index.BandOf(id) != b.id {
+			continue
+		}
+		end, err := b.Index.End(ctx, root, partition)
+		if err != nil || start > end {
+			return err == nil
+		}
+	}
+	return false
 }

@@ -78,6 +78,7 @@ type Merger struct {
 	gatherer *objstore.Gatherer
 	memory   *semaphore.Weighted
 	overdue  *semaphore.Weighted // held by the one merge that goes on while Busy
+	chains   sync.Map            // Run's, by chainID, for other goroutines
 
 	backfilling, naming, trimming *budget
 	maxDecodedBytes               int64 // of one merge
@@ -123,7 +124,9 @@ type chainID struct {
 // A chain is what a Merger remembers of one. It only saves work.
 type chain struct {
 	chainID
-	busy atomic.Bool // the rest belongs to whoever set it
+	hurry      atomic.Bool   // see hurry.go
+	mergesFrom atomic.Uint64 // the Serial before which the last turn would merge nothing
+	busy       atomic.Bool   // the rest belongs to whoever set it
 
 	settled    index.Serial // no file before this needs merging
 	cutMs      int64        // the starts are past the events that were committed before
@@ -133,7 +136,8 @@ type chain struct {
 	compaction compactionRound
 	idleAt     basis // on which there was nothing to wait for
 	failed     bool
-	turnsLeft  int // that it gets before the next pass: see pressOn
+	hurried    bool // its last turn was
+	turnsLeft  int  // that it gets before the next pass: see pressOn
 }
 
 // A basis is all that a chain's plan follows from, other than the time.
@@ -207,7 +211,11 @@ func (m *Merger) passEvery() time.Duration { return min(waitFor(m.pace())/2, max
 func (m *Merger) pass(ctx context.Context, chains map[chainID]*chain, work *errgroup.Group) {
 	set := m.Topics.Current()
 	maps.DeleteFunc(chains, func(id chainID, c *chain) bool {
-		return !c.busy.Load() && (set.ByID(id.topic) == nil || !m.Owns(id.band))
+		gone := !c.busy.Load() && (set.ByID(id.topic) == nil || !m.Owns(id.band))
+		if gone {
+			m.chains.Delete(id)
+		}
+		return gone
 	})
 	due, bases := m.changed(ctx, set, chains)
 	began := time.Now()
@@ -272,6 +280,7 @@ func (m *Merger) changed(ctx context.Context, set *topic.Set, chains map[chainID
 	for i, id := range ids {
 		if chains[id] == nil {
 			chains[id] = &chain{chainID: id}
+			m.chains.Store(id, chains[id])
 		}
 		b := shared
 		b.root, b.layout = view.First(2*i).Revision, view.First(2*i+1).Revision
@@ -375,6 +384,10 @@ func (m *Merger) plan(ctx context.Context, t *topic.Topic, c *chain, root *index
 	}
 	policy := m.policyOf(t)
 	merges, left, mergeErr := policy.Due(ctx, m.Index, root, c.band, settled, m.Now())
+	c.mergesFrom.Store(uint64(*settled))
+	if mergeErr == nil && c.takeHurry() {
+		merges, mergeErr = policy.allMerges(ctx, m.Index, root, c.band, *settled)
+	}
 	p.merges = merges[:min(len(merges), maxMerges)]
 	if c.compaction.running != nil {
 		p.pending = true
