@@ -136,8 +136,10 @@ func (p Policy) isDue(clean, dirty []*index.Node) (due, pending bool) {
 	if waited >= p.Config.MaxCompactionLag() {
 		return true, true
 	}
-	// Rows count too, since a tombstone is small beside what it deletes.
-	share := max(float64(dirtyBytes)/float64(dirtyBytes+cleanBytes), float64(dirtyRows)/float64(dirtyRows+cleanRows))
+	// A tombstone is small beside what it deletes, so a dirty row counts for at least an average clean one.
+	replacedBytes := float64(cleanBytes) * float64(min(dirtyRows, cleanRows)) / float64(max(cleanRows, 1))
+	share := max(float64(dirtyBytes), replacedBytes) / float64(dirtyBytes+cleanBytes)
+	share = max(share, float64(dirtyRows)/float64(dirtyRows+cleanRows))
 	if share < p.Config.DirtyRatio() {
 		return false, p.Config.MaxCompactionLag() != topic.Forever
 	}
