@@ -407,3 +407,25 @@ func TestAnAliasWithoutANamespaceIsInItsTypesOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestKeywordsBesideARefDoNotCountInDraft7(t *testing.T) {
+	const (
+		bare    = `{"$ref":"#/definitions/text"}`
+		beside  = `{"$ref":"#/definitions/text","maxLength":5}`
+		written = `{"type":"string","maxLength":5}`
+	)
+	for draft, is := range map[string]struct{ counted, ignored bool }{
+		`"$schema":"http://json-schema.org/draft-04/schema#",`:      {ignored: true},
+		`"$schema":"http://json-schema.org/draft-07/schema#",`:      {ignored: true},
+		`"$schema":"https://json-schema.org/draft/2020-12/schema",`: {counted: true},
+		``: {}, // neither can be relied on
+	} {
+		checkChanges(t, shred.JSON, `{`+draft+`"properties":{"city":%s},"definitions":{"text":{"type":"string"}}}`, []change{
+			{draft + " written out", beside, written, is.counted, true},
+			{draft + " added", bare, beside, is.ignored, true},
+		})
+		checkChanges(t, shred.JSON, `{`+draft+`"$ref":"#/definitions/text","definitions":{"text":%s}}`, []change{
+			{draft + " defined beside it", `{"type":"string"}`, written, false, true},
+		})
+	}
+}

@@ -34,6 +34,10 @@ type jsonSchema struct {
 	ref      *jsonSchema
 	document string        // against which its $ref is resolved
 	tuple    []*jsonSchema // of an array's first items
+	draft    string        // the nearest $schema, if any
+
+	// asDraft7 is a root's other reading, if it names no draft and that matters. Validators differ in what they assume.
+	asDraft7 *jsonSchema
 }
 
 // A jsonLinker builds nodes, and then ties each $ref to its target.
@@ -50,33 +54,62 @@ type jsonRef struct {
 }
 
 func (s *Schema) parseJSON(text string, references []shred.Reference) error {
-	l := jsonLinker{targets: map[string]*jsonSchema{}}
-	for _, r := range references {
-		tree, _, err := decodeJSON(r.Text)
-		if err == nil {
-			_, err = l.build(tree, []string{r.Name + "#"})
-		}
-		if err != nil {
-			return fmt.Errorf("reference %s: %w", r.Name, err)
-		}
-	}
 	tree, compact, err := decodeJSON(text)
 	if err != nil {
 		return err
 	}
-	if s.parsed, err = l.build(tree, []string{"#"}); err != nil {
+	root, ambiguous, err := linkJSON(tree, references, false)
+	if err == nil && ambiguous {
+		root.asDraft7, _, err = linkJSON(tree, references, true)
+	}
+	if err != nil {
 		return err
 	}
-	if err := l.link(); err != nil {
-		return err
-	}
+	s.parsed = root
 	s.Text = compact
 	s.Canonical, err = json.Marshal(tree)
 	return err
 }
 
+// linkJSON builds a schema with all that it refers to.
+//
+// Up to draft 7, the keywords beside a $ref count for nothing. A document that names no draft is
+// read so if asDraft7 is set. ambiguous says that this makes a difference.
+func linkJSON(tree any, references []shred.Reference, asDraft7 bool) (root *jsonSchema, ambiguous bool, err error) {
+	l := jsonLinker{targets: map[string]*jsonSchema{}}
+	for _, r := range references {
+		tree, _, err := decodeJSON(r.Text)
+		if err == nil {
+			_, err = l.build(tree, []string{r.Name + "#"}, "")
+		}
+		if err != nil {
+			return nil, false, fmt.Errorf("reference %s: %w", r.Name, err)
+		}
+	}
+	if root, err = l.build(tree, []string{"#"}, ""); err != nil {
+		return nil, false, err
+	}
+	if err := l.link(); err != nil {
+		return nil, false, err
+	}
+	// Only now, since a pointer may lead through such keywords.
+	for _, r := range l.refs {
+		n := r.from
+		draft := cmp.Or(n.draft, root.draft)
+		isOld := strings.Contains(draft, "json-schema.org/draft-0")
+		isUnknown := !isOld && !strings.Contains(draft, "json-schema.org/draft/")
+		ambiguous = ambiguous || isUnknown && len(n.keywords) > 1
+		if isOld || isUnknown && asDraft7 {
+			n.keywords = map[string]any{"$ref": r.to}
+			n.children = nil
+			n.tuple = nil
+		}
+	}
+	return root, ambiguous, nil
+}
+
 // build makes the node that can be reached at each of addresses.
-func (l *jsonLinker) build(tree any, addresses []string) (*jsonSchema, error) {
+func (l *jsonLinker) build(tree any, addresses []string, draft string) (*jsonSchema, error) {
 	n := &jsonSchema{children: map[string]*jsonSchema{}}
 	switch t := tree.(type) {
 	case bool:
@@ -94,6 +127,7 @@ func (l *jsonLinker) build(tree any, addresses []string) (*jsonSchema, error) {
 		addresses = slices.Compact([]string{addresses[0], id + "#", document + "#"})
 	}
 	n.document = document
+	n.draft = cmp.Or(n.text("$schema"), draft)
 	if anchor := n.text("$anchor"); anchor != "" {
 		l.targets[document+"#"+anchor] = n
 	}
@@ -117,7 +151,7 @@ func (l *jsonLinker) build(tree any, addresses []string) (*jsonSchema, error) {
 		for i, address := range addresses {
 			below[i] = address + "/" + pointer
 		}
-		child, err := l.build(subtrees[pointer], below)
+		child, err := l.build(subtrees[pointer], below, n.draft)
 		if err != nil {
 			return nil, err
 		}
@@ -214,7 +248,7 @@ func (l *jsonLinker) buildAt(document, pointer string) (*jsonSchema, error) {
 	}
 	// Its own refs are relative to the document's $id, if that has one.
 	addresses := []string{document + "#" + pointer, root.document + "#" + pointer}
-	return l.build(tree, slices.Compact(addresses))
+	return l.build(tree, slices.Compact(addresses), root.draft)
 }
 
 func (n *jsonSchema) text(keyword string) string {

@@ -1,6 +1,7 @@
 package idl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -35,8 +36,17 @@ type claim struct {
 }
 
 func compareJSON(reader, writer *Schema) problems {
+	r, w := reader.parsed.(*jsonSchema), writer.parsed.(*jsonSchema)
+	p := compareJSONRoots(r, w)
+	if len(p) == 0 && (r.asDraft7 != nil || w.asDraft7 != nil) {
+		return compareJSONRoots(cmp.Or(r.asDraft7, r), cmp.Or(w.asDraft7, w))
+	}
+	return p
+}
+
+func compareJSONRoots(reader, writer *jsonSchema) problems {
 	w := jsonWalk{open: map[string]bool{}, sizes: map[*jsonSchema]int{}, patterns: map[string]compiledPattern{}}
-	p := w.compare("#", reader.parsed.(*jsonSchema), writer.parsed.(*jsonSchema))
+	p := w.compare("#", reader, writer)
 	if w.exhausted() {
 		return problems{"the schemas are too intricate to compare"}
 	}
