@@ -51,10 +51,11 @@ func readable(s *schema.Set, r *http.Request) []*schema.Subject {
 }
 
 // readableID reports whether a schema is a version of one of them, deleted or not.
-// After a permanent deletion no subject has it, and only a super user can read it.
-func readableID(s *schema.Set, r *http.Request, id schema.ID) bool {
+// After a permanent deletion that lasts as long as the subject's topic, whose events name it.
+func (h *handler) readableID(s *schema.Set, r *http.Request, id schema.ID) bool {
 	rights := gate.CallerOf(r).Rights
 	return rights.Super() || slices.ContainsFunc(s.Subjects(), func(subject *schema.Subject) bool {
-		return slices.ContainsFunc(subject.Upto(schema.Purged), func(v schema.Version) bool { return v.ID == id }) && mayRead(rights, subject.Name)
+		isVersion := slices.ContainsFunc(subject.Versions, func(v schema.Version) bool { return v.ID == id })
+		return (isVersion || h.Schemas.Keeps(subject, id)) && mayRead(rights, subject.Name)
 	})
 }

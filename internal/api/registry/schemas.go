@@ -71,21 +71,21 @@ func textOf(q query) query {
 	}
 }
 
-func schemaOf(s *schema.Set, r *http.Request) (*schema.Schema, error) {
+func (h *handler) schemaOf(s *schema.Set, r *http.Request) (*schema.Schema, error) {
 	var found *schema.Schema
 	if id, err := strconv.ParseInt(r.PathValue("id"), 10, 32); err == nil {
 		found = s.ByID(schema.ID(id))
 	} else if guid, err := uuid.Parse(r.PathValue("guid")); err == nil {
 		found = s.ByGUID(guid)
 	}
-	if found == nil || !readableID(s, r, found.ID) {
+	if found == nil || !h.readableID(s, r, found.ID) {
 		return nil, fmt.Errorf("%w: %s", schema.ErrNoSchema, r.PathValue("id")+r.PathValue("guid"))
 	}
 	return found, nil
 }
 
-func getSchema(s *schema.Set, r *http.Request) (any, error) {
-	found, err := schemaOf(s, r)
+func (h *handler) getSchema(s *schema.Set, r *http.Request) (any, error) {
+	found, err := h.schemaOf(s, r)
 	if err != nil {
 		return nil, err
 	}
@@ -118,8 +118,8 @@ type usage struct {
 	Version int    `json:"version"`
 }
 
-func usages(s *schema.Set, r *http.Request) (list []usage, err error) {
-	found, err := schemaOf(s, r)
+func (h *handler) usages(s *schema.Set, r *http.Request) (list []usage, err error) {
+	found, err := h.schemaOf(s, r)
 	if err != nil {
 		return nil, err
 	}
@@ -133,13 +133,13 @@ func usages(s *schema.Set, r *http.Request) (list []usage, err error) {
 	return list, nil
 }
 
-func versionsOfSchema(s *schema.Set, r *http.Request) (any, error) {
-	list, err := usages(s, r)
+func (h *handler) versionsOfSchema(s *schema.Set, r *http.Request) (any, error) {
+	list, err := h.usages(s, r)
 	return page(r, list), err
 }
 
-func subjectsOfSchema(s *schema.Set, r *http.Request) (any, error) {
-	list, err := usages(s, r)
+func (h *handler) subjectsOfSchema(s *schema.Set, r *http.Request) (any, error) {
+	list, err := h.usages(s, r)
 	var names []string
 	for _, u := range list {
 		names = append(names, u.Subject)

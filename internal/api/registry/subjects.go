@@ -57,13 +57,13 @@ func getVersion(s *schema.Set, r *http.Request) (any, error) {
 	return presentVersion(s, r, subjectOf(r), v)
 }
 
-func referencedBy(s *schema.Set, r *http.Request) (any, error) {
+func (h *handler) referencedBy(s *schema.Set, r *http.Request) (any, error) {
 	v, err := findVersion(s, r)
 	if err != nil {
 		return nil, err
 	}
 	ids := s.ReferencedBy(subjectOf(r), v.Number, schema.Live)
-	return page(r, slices.DeleteFunc(ids, func(id schema.ID) bool { return !readableID(s, r, id) })), nil
+	return page(r, slices.DeleteFunc(ids, func(id schema.ID) bool { return !h.readableID(s, r, id) })), nil
 }
 
 func lookUp(s *schema.Set, r *http.Request) (any, error) {

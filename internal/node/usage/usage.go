@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -100,18 +101,16 @@ func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix st
 	if err != nil {
 		return nil, schema.Purge{}, err
 	}
-	inTable := map[schema.ID]bool{}
+	var inTable []shred.SchemaName
 	for _, table := range tables {
 		for _, plan := range table.Layout.Plans {
-			inTable[schema.ID(plan.SchemaID)] = true
+			inTable = append(inTable, shred.SchemaName{ID: plan.SchemaID})
 		}
 		for _, key := range table.Layout.Keys {
-			inTable[schema.ID(key.ID)] = true
+			inTable = append(inTable, shred.SchemaName{ID: key.ID})
 		}
 		// These type no row, but consumers need them to decode the events that name them.
-		for _, foreign := range table.Layout.Foreign {
-			inTable[schema.ID(foreign.ID)] = true
-		}
+		inTable = append(inTable, table.Layout.Foreign...)
 	}
 	purge, err := schemas.PlanPurge(ctx, schema.Selection{User: user, SubjectPrefix: subjectPrefix, InTable: inTable})
 	return schemas, purge, err

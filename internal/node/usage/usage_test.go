@@ -20,11 +20,13 @@ func TestNoSchemaIsFreedThatATablesEventsName(t *testing.T) {
 		w.Must(err)
 		return registered.ID
 	}
+	byGUID, err := registry.Register(t.Context(), "orders-us-value", schema.Draft{Text: `"float"`})
+	w.Must(err)
 	unused := register("orders-old", "double")
 	_, err = w.Catalog.Commit(t.Context(), w.Table(orders).SetLayout(shred.Layout{
 		Version: 1,
 		Keys:    []shred.KeySchema{{ID: int(register("orders-key", "string"))}},
-		Foreign: []shred.SchemaName{{ID: int(register("orders-eu-value", "long"))}},
+		Foreign: []shred.SchemaName{{ID: int(register("orders-eu-value", "long"))}, {GUID: byGUID.GUID}},
 	}))
 	w.Must(err)
 

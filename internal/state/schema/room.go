@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -77,8 +78,8 @@ type Selection struct {
 	User string
 	// SubjectPrefix, if set, selects these subjects, and only their schemas.
 	SubjectPrefix string
-	// InTable are the schemas from which a table has columns. They stay.
-	InTable map[ID]bool
+	// InTable are the schemas that tables know, by whatever name their events use. They stay.
+	InTable []shred.SchemaName
 }
 
 // A Purge is subjects and schemas to remove for good.
@@ -114,9 +115,14 @@ func (r *Registry) PlanPurge(ctx context.Context, sel Selection) (p Purge, _ err
 		}
 	}
 	inUse := rest.schemasInUse(r.cfg.Topics.Current())
+	for _, name := range sel.InTable {
+		if schema := s.named(name); schema != nil {
+			inUse[schema.ID] = true
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
 		selected := selects(s.byID[id].User) && (sel.SubjectPrefix == "" || ofSubjects[id])
-		if selected && !inUse[id] && !sel.InTable[id] {
+		if selected && !inUse[id] {
 			p.Schemas = append(p.Schemas, id)
 			p.Bytes += int64(len(s.byID[id].Text))
 		}
@@ -198,7 +204,12 @@ func (s *Set) schemasInUse(topics *topic.Set) map[ID]bool {
 	return ids
 }
 
-// schemas returns those of s's versions, and those that its topic's table is still owed.
+// Keeps reports whether a subject had a schema that the events of its topic may still name, however it was deleted.
+func (r *Registry) Keeps(s *Subject, id ID) bool {
+	return slices.Contains(s.Retired, id) && !r.cfg.Topics.Current().Gone(s.Topic)
+}
+
+// schemas returns those of s's versions, and those that its topic's events may still name.
 func (s *Subject) schemas(topics *topic.Set) (ids []ID) {
 	for _, v := range s.Versions {
 		ids = append(ids, v.ID)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/limit"
 )
 
@@ -74,7 +75,7 @@ func TestAPurgeLeavesWhatIsUsedAndReusesNoID(t *testing.T) {
 	const inTable, shared, revived = 2, 3, 4
 	must(r.Register(as("bob"), "bob", record("eve1")))
 
-	plan := must(r.PlanPurge(ctx, Selection{User: "eve", SubjectPrefix: "eve", InTable: map[ID]bool{inTable: true}}))
+	plan := must(r.PlanPurge(ctx, Selection{User: "eve", SubjectPrefix: "eve", InTable: []shred.SchemaName{{ID: int(inTable)}}}))
 	if len(plan.Subjects) != made || len(plan.Schemas) != made-2 || !slices.Contains(plan.Schemas, revived) {
 		t.Fatalf("of %d subjects, the plan is %+v", made, plan)
 	}

@@ -306,17 +306,19 @@ func (s *Set) forTable(id ID, schema *Schema) shred.Schema {
 	return given
 }
 
-// owner returns the topic whose values a subject describes, or the zero ID.
+// owner returns the topic that a subject is named after, or the zero ID.
 func (r *Registry) owner(ctx context.Context, subject string) (topic.ID, error) {
-	name, ok := strings.CutSuffix(subject, valueSuffix)
-	if !ok {
-		return topic.ID{}, nil
-	}
 	if err := r.cfg.Topics.Sync(ctx); err != nil {
 		return topic.ID{}, err
 	}
-	if t := r.cfg.Topics.Current().ByName(name); t != nil {
-		return t.ID, nil
+	names := []string{subject, subject[:max(strings.LastIndexByte(subject, '-'), 0)]}
+	if strings.HasSuffix(subject, valueSuffix) || strings.HasSuffix(subject, keySuffix) {
+		names = names[1:]
+	}
+	for _, name := range names {
+		if t := r.cfg.Topics.Current().ByName(name); t != nil {
+			return t.ID, nil
+		}
 	}
 	return topic.ID{}, nil
 }

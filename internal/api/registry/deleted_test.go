@@ -1,0 +1,64 @@
+package registry
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/api/gate"
+	"github.com/tarnhq/tarn/internal/api/gate/gatetest"
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// eraseSubject registers a schema and deletes it permanently. statusFor asks for it as a new reader of a topic.
+func eraseSubject(t *testing.T, w *tabletest.World, subject string) (statusFor func(user, topic string) int) {
+	users := gatetest.New(t)
+	schemas := schema.New(schema.Config{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Logger: w.Logger, Secured: true})
+	routes := gate.New(gate.Config{Access: users.Registry})
+	Mount(routes, Config{Schemas: schemas, Logger: w.Logger})
+	registered, err := schemas.Register(t.Context(), subject, schema.Draft{Text: `"int"`})
+	w.Must(err)
+	for _, permanent := range []bool{false, true} {
+		_, err := schemas.DeleteSubject(t.Context(), subject, permanent)
+		w.Must(err)
+	}
+	_, err = schemas.Latest(t.Context())
+	w.Must(err)
+	return func(user, topic string) int {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprint("/schemas/ids/", registered.ID), http.NoBody)
+		request.Header.Set("Authorization", users.Add(user, access.Read, topic))
+		response := httptest.NewRecorder()
+		routes.ServeHTTP(response, request)
+		return response.Code
+	}
+}
+
+func TestAReaderStillGetsAPermanentlyDeletedSchemaByItsID(t *testing.T) {
+	for _, subject := range []string{"orders-value", "orders-key", "orders", "orders-shop.Order"} {
+		w := tabletest.New(t, time.Minute)
+		orders := w.Create("orders", 1)
+		statusFor := eraseSubject(t, w, subject)
+		guard := guardOf(subject).Name
+		if reader, stranger := statusFor("reader", guard), statusFor("stranger", "other"); reader != http.StatusOK || stranger != http.StatusNotFound {
+			t.Errorf("%s: a reader gets %d, and a stranger %d", subject, reader, stranger)
+		}
+		w.Must(w.Topics.Delete(t.Context(), orders.ID))
+		w.Create("orders", 1)
+		if status := statusFor("heir", guard); status != http.StatusNotFound {
+			t.Errorf("%s: the reader of a later topic of that name gets %d", subject, status)
+		}
+	}
+}
+
+func TestAReaderStillGetsThePermanentlyDeletedSchemaOfASharedSubject(t *testing.T) {
+	var verdict error
+	if status := eraseSubject(t, tabletest.New(t, time.Minute), "shop.Order")("reader", "shop.Order"); status != http.StatusOK {
+		verdict = fmt.Errorf("a reader gets %d", status)
+	}
+	knownbug.Shows(t, verdict)
+}
