@@ -17,7 +17,3 @@ func TestADamagedGenerationExpiresNoGroup(t *testing.T) {
 func TestARestoreFromAnOldFileKeepsTheEventsFromJustBeforeARestart(t *testing.T) {
 	play(t, "operator/old_file_tail.py", "slow", "--restart")
 }
-
-func TestFreeingSchemasKeepsOneThatEventsNameByGUID(t *testing.T) {
-	play(t, "operator/free_schemas.py")
-}

@@ -30,16 +30,8 @@ func TestTimeTravelFindsTheValuesOfANameThatHasMoved(t *testing.T) {
 	play(t, "tables/time_travel.py")
 }
 
-func TestALongTableLagHoldsUpNoDeletion(t *testing.T) {
-	play(t, "tables/long_lag_delays_deletion.py")
-}
-
 func TestPyIcebergReadsTheRightColumnInNestedCollections(t *testing.T) {
 	play(t, "tables/pyiceberg_nested_names.py")
-}
-
-func TestACompactedTopicShrinksWhenMostKeysAreDeleted(t *testing.T) {
-	play(t, "tables/deleted_keys_stay.py")
 }
 
 func TestTheNanosecondsOfAJSONTimeAreInSomeColumn(t *testing.T) {
@@ -54,16 +46,8 @@ func TestAValueThatBreaksItsJSONSchemasTypeHasAnError(t *testing.T) {
 	play(t, "values/wrong_type_has_no_error.py", ".")
 }
 
-func TestAReaderStillGetsAPermanentlyDeletedSchemaByItsID(t *testing.T) {
-	play(t, "guards/deleted_schema_id.py")
-}
-
 func TestADenialStopsCreationOnFirstUse(t *testing.T) {
 	play(t, "guards/denied_create.py")
-}
-
-func TestKeywordsBesideARefDoNotCountInDraft7(t *testing.T) {
-	play(t, "guards/ref_siblings.py")
 }
 
 func TestDuckDBWithASlowClockReadsTheNewestSnapshot(t *testing.T) {
