@@ -124,19 +124,46 @@ func TestAConfirmedResetIsInTheBucket(t *testing.T) {
 	})
 }
 
-// Such commits do not wait for the transcript, since a consumer that commits each event would fall behind for ever.
+// No image is stored meanwhile, so the commits cannot have waited for the one node that writes those.
 func TestAConsumersConfirmedStepForwardIsInTheBucket(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		w.create(topic.Spec{Name: "t", Partitions: 1})
 		consumer := w.kafkaClient()
 		defer consumer.Close()
-		w.commitAndLook(t.Context(), consumer, 7)
-
-		var verdict error
-		if w.commitAndLook(t.Context(), consumer, 8) != 8 {
-			verdict = errors.New("after a restore the group would read an event again")
+		for range 10 {
+			must(0, consumer.ProduceSync(t.Context(), &kgo.Record{Topic: "t"}).FirstErr())
 		}
-		knownbug.Shows(t, verdict)
+		w.commitAndLook(t.Context(), consumer, 7)
+		w.delayImages(time.Hour)
+		w.commitAndLook(t.Context(), consumer, 8)
+		w.commitAndLook(t.Context(), consumer, 9)
+
+		w.loseAndRestoreCatalog()
+		var restored []int64
+		for _, offset := range must(groupstore.Read(t.Context(), w.catalog, "g")).Offsets.All() {
+			restored = append(restored, offset.At)
+		}
+		if !slices.Equal(restored, []int64{9}) {
+			t.Errorf("the group had committed 9, and a restore gives it %v", restored)
+		}
+	})
+}
+
+func TestNoStepForwardIsConfirmedWhileTheStoreIsAway(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		consumer := w.kafkaClient(kgo.RequestRetries(2))
+		defer consumer.Close()
+		w.commitAndLook(t.Context(), consumer, 7)
+		w.setStoreFaults(objstore.Faults{FailBefore: 1})
+		w.commitAndLook(t.Context(), consumer, 7) // an idle consumer notices nothing
+
+		var offsets kadm.Offsets
+		offsets.AddOffset("t", 0, 8, -1)
+		if err := kadm.NewClient(consumer).CommitAllOffsets(t.Context(), "g", offsets); !errors.Is(err, kerr.CoordinatorNotAvailable) {
+			t.Errorf("a commit and its retries ended with %v", err)
+		}
+		w.setStoreFaults(calmStore)
 	})
 }
 
@@ -255,12 +282,17 @@ func TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond(t *testing.T)
 	}
 }
 
-// It stops for each commit, and the first in the topic waits for the bucket.
+// It stops for each commit, which takes a PUT, and so falls behind twenty events a second.
 func TestEventsReachANewGroupThatCommitsEachEventWithinASecond(t *testing.T) {
-	waits, _ := consumeInANewGroup(t, 200*time.Millisecond, 1)
-	if p99 := delays(waits).p99(); p99 > time.Second {
-		t.Errorf("the p99 from producer to consumer is %v", p99)
+	waits, commits := consumeInANewGroup(t, 200*time.Millisecond, 1)
+	if p99 := delays(commits).p99(); p99 > 3*calmStore.MaxDelay {
+		t.Errorf("the p99 of commits is %v", p99)
 	}
+	var verdict error
+	if p99 := delays(waits).p99(); p99 > time.Second {
+		verdict = fmt.Errorf("the p99 from producer to consumer is %v; commits: %s", p99, spread(commits))
+	}
+	knownbug.Shows(t, verdict)
 }
 
 // spread sorts times, and describes them.

@@ -245,7 +245,7 @@ func (w *world) restoredOffsets(t *testing.T) map[int32]int64 {
 		must(copied.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
 	}
 	endless := func(groupstore.Partition) (int64, bool) { return math.MaxInt64, true }
-	must(groupstore.Carry(ctx, copied, restored, must(topic.NewSet(image.In(topic.Keys))), "g", 0, endless))
+	must(groupstore.Carry(ctx, copied, restored, must(topic.NewSet(image.In(topic.Keys))), "g", nil, 0, endless))
 
 	offsets := map[int32]int64{}
 	for p, offset := range must(groupstore.Read(ctx, restored, "g")).Offsets.All() {

@@ -16,7 +16,7 @@ import (
 //
 // The timestamps and retention times of old versions are ignored. A commit that may be older than
 // one that it would undo is refused, and the connection closed. A member cannot commit for another's partition.
-// Some commits wait for the bucket: see group.ErrNotDurable.
+// Commits wait for the bucket: see group.ErrNotDurable.
 
 // A commitCall is an OffsetCommit that has been carried out, but not yet confirmed.
 type commitCall struct {

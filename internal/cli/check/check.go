@@ -29,6 +29,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -183,7 +184,7 @@ func (a *audit) forgiveDeleted(ctx context.Context) error {
 }
 
 // ownFolders hold objects that the catalog never names.
-var ownFolders = []string{cluster.Folder, gc.Folder, backup.Folder, backup.SpillFolder, backup.RestoreFolder, repair.Folder, objstore.ProbeFolder}
+var ownFolders = []string{cluster.Folder, gc.Folder, backup.Folder, backup.SpillFolder, backup.RestoreFolder, repair.Folder, groupstore.NoteFolder, objstore.ProbeFolder}
 
 // weigh adds up the bucket. Under load the unnamed objects include all that are
 // newer than the audit's reading of the catalog.

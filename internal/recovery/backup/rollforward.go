@@ -55,6 +55,9 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 		return err
 	}
 	topics := topic.ReadableSet(view.Ranges[0])
+	if err := r.rollNotes(ctx, era, topics, commit); err != nil {
+		return err
+	}
 
 	var lacking [][]*lane.BandEntry
 	for band, sequel := range found.Bands {

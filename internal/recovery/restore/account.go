@@ -179,9 +179,8 @@ func (b *builder) sayLostChanges(p *page) {
     events again. Repeat any reset or deletion of offsets that was made after the time
     above, or the group may skip events.`, len(b.groups))
 	} else {
-		p.say(`  - No confirmed change to topics, schemas, users or ACLs, and no confirmed reset of a group.
-  - The last moment's commits of groups (%d are back), and their members. They may read
-    some events again.`, len(b.groups))
+		p.say(`  - No confirmed change to topics, schemas, users or ACLs, and no confirmed commit of a group.
+  - The members of groups (%d are back), and any seeks that KafkaJS had just made.`, len(b.groups))
 	}
 	p.say(`  - Schema ids %d to %d will not be given out, so an event that carries one stays
     untyped unless it is imported again.`, b.firstSchema, b.lastSchema)

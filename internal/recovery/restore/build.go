@@ -324,12 +324,20 @@ func (b *builder) carryGroups(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	era := cluster.DecodeEra(b.Root.Cluster.Epoch, b.Root.In(cluster.Keys))
+	noted, unreadable, err := groupstore.ReadNotes(ctx, b.store, era, b.Root.In(groupstore.HeadKeys))
+	if err != nil {
+		return err
+	}
+	for _, err := range unreadable {
+		b.report(fmt.Errorf("some groups may lack their last commits: %w", err))
+	}
 	nowMs := b.epoch.Clock().UnixMilli()
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
-		lowered, err := groupstore.Carry(ctx, b.old, b.keys, b.topics, name, nowMs, end)
+		lowered, err := groupstore.Carry(ctx, b.old, b.keys, b.topics, name, noted[name], nowMs, end)
 		if errors.Is(err, envelope.ErrCorrupt) {
 			b.report(fmt.Errorf("%w; its offsets are as of the backup, if that has it", err))
-			lowered, err = groupstore.Carry(ctx, backedUp, b.keys, b.topics, name, nowMs, end)
+			lowered, err = groupstore.Carry(ctx, backedUp, b.keys, b.topics, name, noted[name], nowMs, end)
 		}
 		if errors.Is(err, envelope.ErrCorrupt) {
 			b.report(fmt.Errorf("%w; it is left out", err))

@@ -230,3 +230,30 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func sampleNote() Note {
+	return Note{Group: "g", Era: 1<<48 | 7, Revision: 40, offsets: sampleRecord().offsets}
+}
+
+func TestGoldenNotesStillRead(t *testing.T) {
+	notes, err := decodeNotes(golden.File(t, "notes.v1", notesFormat.Seal(sampleNote().encode())))
+	if err != nil || !reflect.DeepEqual(notes, []Note{sampleNote()}) {
+		t.Errorf("the format of notes has changed: %v", err)
+	}
+}
+
+func FuzzNotes(f *testing.F) {
+	f.Add(sampleNote().encode())
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		notes, err := decodeNotes(notesFormat.Seal(payload))
+		if err != nil {
+			return
+		}
+		for _, note := range notes {
+			again, err := decodeNotes(notesFormat.Seal(note.encode()))
+			if err != nil || !reflect.DeepEqual(again, []Note{note}) {
+				t.Fatalf("%v became %v: %v", note, again, err)
+			}
+		}
+	})
+}

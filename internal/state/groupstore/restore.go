@@ -29,7 +29,7 @@ func KeysOf(name string) func(key string) bool {
 	return func(key string) bool { return key == headKey(name) || logKeys(name).Contains(key) }
 }
 
-// Carry copies a group's offsets from a backup into a catalog that is being
+// Carry copies a group's offsets, from a backup and from what was noted since, into a catalog that is being
 // restored, which nobody else writes to. It returns how many lay beyond their
 // partition's end and were lowered to it. end reports false for a partition that
 // does not exist.
@@ -37,7 +37,7 @@ func KeysOf(name string) func(key string) bool {
 // The members are left behind. They know positions that may be gone, so each
 // must join again before it can commit. They may have been there to the last, however
 // long ago the group was written, so its retention begins anew at nowMs.
-func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics *topic.Set, name string, nowMs int64, end func(Partition) (int64, bool)) (lowered int, _ error) {
+func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics *topic.Set, name string, noted Noted, nowMs int64, end func(Partition) (int64, bool)) (lowered int, _ error) {
 	old, err := Read(ctx, from, name)
 	if err != nil {
 		return 0, err
@@ -46,6 +46,8 @@ func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics 
 	if err != nil {
 		return 0, err
 	}
+	uncertain := old.uncertain(topics)
+	old.Offsets.SetNoted(noted)
 	for p, offset := range old.Offsets.All() {
 		limit, ok := end(p)
 		if !ok {
@@ -58,8 +60,9 @@ func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics 
 			return 0, err
 		}
 	}
-	for _, p := range old.uncertain(topics) {
-		if _, exists := end(p); !exists {
+	for _, p := range uncertain {
+		_, isNoted := noted[p]
+		if _, exists := end(p); !exists || isNoted {
 			continue
 		}
 		if err := l.Offsets.Set(p, LogStart); err != nil {

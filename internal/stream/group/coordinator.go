@@ -30,6 +30,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
@@ -68,6 +69,8 @@ type Config struct {
 	Writer interface{ Submit(*ingest.Request) }
 	// Transcript, if any, is what some commits wait for. See durable.go.
 	Transcript Transcript
+	// Store, if any, takes the notes that the others wait for. See note.go.
+	Store objstore.Store
 
 	// Retention is how long a group with no members and no commits is kept.
 	// Zero means seven days.
@@ -87,6 +90,7 @@ type Coordinator struct {
 	metrics metrics
 	writes  chan *pendingWrite
 	turns   *turns
+	notes   *groupstore.NoteWriter // nil without a Store
 	census  *census
 	loading chan struct{}
 
@@ -121,6 +125,9 @@ func New(cfg Config) *Coordinator {
 		loading: make(chan struct{}, maxLoading),
 		groups:  map[string]*group{},
 	}
+	if cfg.Store != nil {
+		c.notes = groupstore.NewNoteWriter(cfg.Cluster, cfg.Store)
+	}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
 }
@@ -131,6 +138,9 @@ func (c *Coordinator) Run(ctx context.Context) {
 	c.running.Go(func() { c.patrol(c.life) })
 	c.running.Go(func() { c.adoptOrphans(c.life) })
 	c.running.Go(func() { c.keepCensus(c.life) })
+	if c.notes != nil {
+		c.running.Go(func() { c.notes.Run(c.life) })
+	}
 	<-ctx.Done()
 	c.mu.Lock()
 	c.end()

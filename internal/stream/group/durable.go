@@ -1,9 +1,9 @@
 package group
 
-// Which commits wait for the bucket. See journal/group-commits-and-the-bucket.md.
+// Which commits wait for the transcript. See journal/group-commits-and-the-bucket.md.
 //
 // Many consumers read nothing while they commit, and some commit each event. If all their commits
-// waited for the bucket, events would be late. So a routine commit is confirmed once the catalog has it.
+// waited for an image, events would be late. So a routine commit needs only a note: see note.go.
 // All others are milestones, and no commit is confirmed before the bucket has its group's last milestone.
 //
 // Invariant: a restore gives a partition an offset that is no higher than the last confirmed one.
@@ -81,6 +81,8 @@ type durability struct {
 	covered map[topic.ID]int32
 	// outsiders has the connection of each partition's last commit from outside, since a member last committed.
 	outsiders map[groupstore.Partition]Connection
+
+	noting noting
 }
 
 // newDurability is for a group that has just been read at a revision. Any write so far may have been a milestone.
@@ -149,6 +151,7 @@ type Receipt struct {
 
 	group     string
 	milestone catalog.Revision
+	note      pendingNote
 	deadline  time.Time
 }
 
@@ -170,20 +173,18 @@ func (c *Coordinator) inBucket(name string, milestone catalog.Revision) bool {
 
 // MustWait reports whether Confirm would block.
 func (c *Coordinator) MustWait(r Receipt) bool {
-	return !c.inBucket(r.group, r.milestone) && time.Now().Before(r.deadline)
+	durable := c.inBucket(r.group, r.milestone) && c.isNoted(r)
+	return !durable && time.Now().Before(r.deadline)
 }
 
 // Confirm waits until a commit may be confirmed, or returns ErrNotDurable.
 func (c *Coordinator) Confirm(ctx context.Context, r Receipt) error {
-	if c.inBucket(r.group, r.milestone) {
-		return nil
-	}
 	ctx, cancel := context.WithDeadline(ctx, r.deadline)
 	defer cancel()
-	if c.cfg.Transcript.AwaitKeys(ctx, r.milestone, groupstore.KeysOf(r.group)) != nil {
+	if !c.inBucket(r.group, r.milestone) && c.cfg.Transcript.AwaitKeys(ctx, r.milestone, groupstore.KeysOf(r.group)) != nil {
 		return ErrNotDurable
 	}
-	return nil
+	return c.awaitNote(ctx, r)
 }
 
 // Owed reports whether the bucket lacks one of a group's values, because that is damaged.

@@ -46,7 +46,7 @@ func (w *world) record() (stall, resume func()) {
 	return stall, resume
 }
 
-func TestOnlyAMembersStepForwardIsConfirmedWithoutTheBucket(t *testing.T) {
+func TestOnlyAMembersStepForwardIsConfirmedWithoutTheTranscript(t *testing.T) {
 	simulate(t, func(w *world) {
 		stall, resume := w.record()
 		b := w.start(sighted)

@@ -51,6 +51,7 @@ type call struct {
 	reply membership.Reply
 	// milestone is the group's, once the call has been stored.
 	milestone catalog.Revision
+	note      pendingNote
 }
 
 var errLater = errors.New("the reply waits for other members")
@@ -160,14 +161,17 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	if len(replies) == 0 && !slices.ContainsFunc(answered, func(k *call) bool { return !k.heartbeat }) {
 		needed = began.Add(-trustFor)
 	}
+	era, _ := g.c.cfg.Cluster.CurrentEra()
 	wrote, err := g.store(ctx, len(answered)+len(replies) > 0 && g.confirmed.Before(needed))
 	if err != nil {
 		g.fail(ctx, now, answered, err)
 		return rest
 	}
+	note := g.writeNote(era)
 	g.durability.noteStored(g.Revision())
 	for i, k := range answered {
 		k.milestone = g.durability.milestone
+		k.note = note
 		k.done <- answers[i]
 	}
 	for _, reply := range replies {

@@ -93,7 +93,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		}
 	}
 	c.publish(name, commit.Offsets, errs)
-	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, deadline: commit.deadline()}, nil
+	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, note: k.note, deadline: commit.deadline()}, nil
 }
 
 // admitCommit checks a commit's age, and then its sender.
@@ -141,6 +141,7 @@ func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek b
 			errs[i] = g.Roster.ErrLost()
 			continue
 		}
+		g.willCommit(p, o.Offset)
 		if g.Offsets.Set(p, o.Offset) != nil {
 			errs[i] = kerr.OffsetMetadataTooLarge
 			continue

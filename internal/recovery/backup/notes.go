@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// rollNotes gives groups the commits that the catalog has lost.
+func (r roller) rollNotes(ctx context.Context, era cluster.Era, topics *topic.Set, commit cluster.CommitFunc) error {
+	heads := groupstore.HeadKeys
+	heads.KeysOnly = true
+	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, heads)
+	if err != nil || len(view.Ranges[0]) == 0 {
+		return err
+	}
+	groups, unreadable, err := groupstore.ReadNotes(ctx, r.store, era, view.Ranges[0])
+	if err != nil {
+		return err
+	}
+	if len(unreadable) > 0 {
+		r.log.Warn("cannot read some notes of offset commits; going on without them", "error", fmt.Sprintf("%.1000v", errors.Join(unreadable...)))
+	}
+
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(maxRolledBands)
+	for name, noted := range groups {
+		work.Go(func() error {
+			group, err := groupstore.Read(ctx, r.cluster.Catalog(), name)
+			if damage.Is(err) {
+				return nil // it must not stop all others
+			}
+			// A coordinator that has written since has had no lapse, so nothing was lost.
+			if err != nil || !group.Exists() || group.Revision() > view.Revision {
+				return err
+			}
+			group.Offsets.SetNoted(noted)
+			_, err = group.Save(topics, 0, func(w groupstore.Write) (catalog.Revision, error) {
+				result, err := commit(ctx, cluster.NoObjects, catalog.Txn{If: w.If, Then: w.Then})
+				return result.Revision, err
+			})
+			return err
+		})
+	}
+	return work.Wait()
+}
+
+// keepNotesFew deletes the notes of commits that the transcript has had for a while, until ctx ends.
+func (r *Recorder) keepNotesFew(ctx context.Context) {
+	var earlier, tidied catalog.Revision // how far the transcript was one round ago, and at the last deletion
+	for backoff.Sleep(ctx, markEvery) == nil {
+		held, _ := r.entriesTurn.held()
+		if held && earlier != tidied && !r.cfg.Cluster.ReadOnly() && r.deleteNotes(ctx, earlier) == nil {
+			tidied = earlier
+		}
+		earlier = r.turn.current().through
+	}
+}
+
+func (r *Recorder) deleteNotes(ctx context.Context, through catalog.Revision) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	own := r.cfg.Cluster.Identity().Epoch
+	var overtaken []string
+	for object, err := range r.cfg.Store.List(ctx, groupstore.NoteFolder) {
+		if err != nil {
+			return err
+		}
+		epoch, revision, ok := groupstore.ParseNoteName(object.Name)
+		if ok && (epoch < own || epoch == own && revision <= through) {
+			overtaken = append(overtaken, object.Name)
+		}
+	}
+	return r.cfg.Store.Delete(ctx, overtaken...)
+}

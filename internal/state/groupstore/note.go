@@ -1,0 +1,184 @@
+package groupstore
+
+// The transcript is written by one node, a few times a second, so commits cannot all wait for it.
+// Instead each coordinator stores a note of what its groups have just committed, and a restore or a
+// roll-forward applies those that are newer than the group it has. See docs/formats/group.md.
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// NoteFolder is where Notes live in the bucket, until the transcript has overtaken them.
+const NoteFolder = "offsets/"
+
+const (
+	notePattern = NoteFolder + "%04x-%016x-"
+
+	maxParallelNoteReads = 256
+	// noteReadTries tells an object that is damaged from a read that went wrong.
+	noteReadTries = 3
+)
+
+var notesFormat = envelope.Format{Tag: "GN", Version: 1}
+
+// HeadKeys is the part of Keys with one key for each group, which all its writes rewrite.
+var HeadKeys = catalog.Prefix(headPrefix)
+
+// A Note has some of a group's offsets, as the catalog had them at a revision.
+type Note struct {
+	Group string
+	// Era tells which history Revision is of. A catalog that was put back gives out the same revisions again.
+	Era      cluster.Era
+	Revision catalog.Revision
+
+	offsets []edit
+}
+
+// Note returns one of some partitions, as they were last saved.
+func (l *Group) Note(era cluster.Era, partitions map[Partition]bool) Note {
+	note := Note{Group: l.name, Era: era, Revision: l.revision}
+	for p := range partitions {
+		// In a topic that is being rewound, a lower offset may be confirmed next without the bucket.
+		if offset, has := l.Offsets.Get(p); has && p.Topic != l.Head.Seeks.Rewinding {
+			note.offsets = append(note.offsets, edit{Partition: p, Offset: offset})
+		}
+	}
+	return note
+}
+
+func (n Note) encode() []byte {
+	b := envelope.AppendBytes(nil, n.Group)
+	b = binary.AppendUvarint(b, uint64(n.Era))
+	b = binary.AppendUvarint(b, uint64(n.Revision))
+	return envelope.AppendBytes(b, record{offsets: n.offsets}.encode())
+}
+
+func decodeNotes(data []byte) (notes []Note, _ error) {
+	payload, err := notesFormat.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	r := envelope.NewReader(payload)
+	for r.Len() > 0 {
+		note := Note{Group: string(r.Bytes()), Era: cluster.Era(r.Uvarint()), Revision: catalog.Revision(r.AtMost(math.MaxInt64))}
+		rec, err := decode(r.Bytes())
+		if err != nil {
+			return nil, err
+		}
+		note.offsets = rec.offsets
+		notes = append(notes, note)
+	}
+	return notes, r.Close()
+}
+
+// Noted has the offsets that Notes add to one group.
+type Noted map[Partition]Offset
+
+// ReadNotes returns what the bucket's Notes add to the groups of a catalog, which is in an era and has some
+// items of HeadKeys. A group that it lacks was deleted, since none is confirmed before the transcript has it.
+func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads []catalog.Item) (_ map[string]Noted, unreadable []error, _ error) {
+	objects := map[string]bool{}
+	// There are two listings, since what a short one has missed would be lost for good.
+	for range 2 {
+		for object, err := range store.List(ctx, NoteFolder) {
+			if err != nil {
+				return nil, nil, err
+			}
+			if epoch, _, ok := ParseNoteName(object.Name); ok && epoch == era.Epoch() {
+				objects[object.Name] = true
+			}
+		}
+	}
+	written := map[string]catalog.Revision{}
+	for _, head := range heads {
+		written[head.Key] = head.Revision
+	}
+	isKnown := func(n Note) bool {
+		revision, exists := written[headKey(n.Group)]
+		return !exists || n.Era < era || n.Revision <= revision
+	}
+
+	var mu sync.Mutex
+	var news []Note
+	reads, ctx := errgroup.WithContext(objstore.Foreground(ctx))
+	reads.SetLimit(maxParallelNoteReads)
+	for object := range objects {
+		reads.Go(func() error {
+			notes, err := readNoteObject(ctx, store, object)
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err == nil:
+				news = append(news, slices.DeleteFunc(notes, isKnown)...)
+			case errors.Is(err, objstore.ErrNotFound):
+				// The transcript has overtaken it since the listing.
+			case damage.Is(err):
+				unreadable = append(unreadable, fmt.Errorf("%s: %w", object, err))
+			default:
+				return err
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, nil, err
+	}
+	return newestOf(news), unreadable, nil
+}
+
+func readNoteObject(ctx context.Context, store objstore.Store, object string) (notes []Note, _ error) {
+	for try := 1; ; try++ {
+		data, err := store.Get(ctx, object, objstore.Whole)
+		if err == nil {
+			notes, err = decodeNotes(data)
+		}
+		if !damage.Is(err) || try == noteReadTries {
+			return notes, err
+		}
+	}
+}
+
+func newestOf(notes []Note) map[string]Noted {
+	slices.SortFunc(notes, func(a, b Note) int { return cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.Revision, b.Revision)) })
+	groups := map[string]Noted{}
+	for _, note := range notes {
+		if groups[note.Group] == nil {
+			groups[note.Group] = Noted{}
+		}
+		for _, e := range note.offsets {
+			groups[note.Group][e.Partition] = e.Offset
+		}
+	}
+	return groups
+}
+
+// ParseNoteName returns the epoch of an object's Notes, and the highest of their revisions.
+func ParseNoteName(object string) (epoch uint16, newest catalog.Revision, ok bool) {
+	_, err := fmt.Sscanf(object, notePattern, &epoch, &newest)
+	return epoch, newest, err == nil
+}
+
+// SetNoted commits what Notes have. An offset whose metadata has no room, as when others' has yet to shrink, does without.
+func (o *Offsets) SetNoted(noted Noted) {
+	for p, offset := range noted {
+		if o.Set(p, offset) != nil {
+			offset.Metadata = ""
+			_ = o.Set(p, offset) // fails only for metadata
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package groupstore
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/base/wake"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// What one broker's Notes may take of the store, however many groups it has.
+const (
+	// noteOverlap is after how long an upload no longer holds back the next.
+	noteOverlap    = 50 * time.Millisecond
+	maxNoteUploads = 4
+	maxNoteBytes   = 4 << 20
+	noteTimeout    = 5 * time.Second
+	// An object can be stored under noteNames, so no one part of the store can hold it up.
+	noteNames = 4
+)
+
+// A NoteWriter stores the Notes of one broker's groups, many in an object. It drops
+// those that it cannot store soon, which leaves their commits to the transcript.
+type NoteWriter struct {
+	cluster *cluster.Cluster
+	store   objstore.Store
+	added   chan struct{}
+
+	mu   sync.Mutex
+	next *noteBatch // nil if none waits
+}
+
+type noteBatch struct {
+	payload []byte
+	era     cluster.Era // the oldest
+	newest  catalog.Revision
+	stored  chan struct{}
+}
+
+// NewNoteWriter returns one that stores Notes while Run runs.
+func NewNoteWriter(c *cluster.Cluster, store objstore.Store) *NoteWriter {
+	return &NoteWriter{cluster: c, store: store, added: make(chan struct{}, 1)}
+}
+
+// Add never blocks. Its result is closed once any restore or roll-forward will find the Note, which may be never.
+func (w *NoteWriter) Add(note Note) (stored <-chan struct{}) {
+	encoded := note.encode()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.next == nil {
+		w.next = &noteBatch{era: note.Era, stored: make(chan struct{})}
+	} else if len(w.next.payload)+len(encoded) > maxNoteBytes {
+		return nil
+	}
+	w.next.payload = append(w.next.payload, encoded...)
+	w.next.era = min(w.next.era, note.Era)
+	w.next.newest = max(w.next.newest, note.Revision)
+	wake.Notify(w.added)
+	return w.next.stored
+}
+
+// Run uploads until ctx ends.
+func (w *NoteWriter) Run(ctx context.Context) {
+	var uploads errgroup.Group
+	uploads.SetLimit(maxNoteUploads)
+	defer func() { _ = uploads.Wait() }() // a failed one has only confirmed nothing
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.added:
+		}
+		ended := make(chan struct{})
+		uploads.Go(func() error {
+			defer close(ended)
+			return w.uploadNext(ctx)
+		})
+		select {
+		case <-ended:
+		case <-time.After(noteOverlap):
+		}
+	}
+}
+
+func (w *NoteWriter) uploadNext(ctx context.Context) error {
+	w.mu.Lock()
+	batch := w.next
+	w.next = nil
+	w.mu.Unlock()
+	if batch == nil {
+		return nil
+	}
+
+	ctx, cancel := context.WithTimeout(objstore.Foreground(ctx), noteTimeout)
+	defer cancel()
+	names := make([]string, noteNames)
+	for i := range names {
+		names[i] = fmt.Sprintf(notePattern, batch.era.Epoch(), batch.newest) + strings.ToLower(rand.Text()[:12])
+	}
+	err := w.cluster.Leased(ctx, func(ctx context.Context) error {
+		_, err := objstore.PutAny(ctx, w.store, names, notesFormat.Seal(batch.payload))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// A node that has rolled forward meanwhile may have listed before the PUT.
+	if era, err := w.cluster.Era(ctx); err != nil || era != batch.era {
+		return err
+	}
+	close(batch.stored)
+	return nil
+}
