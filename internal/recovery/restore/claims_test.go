@@ -173,7 +173,7 @@ func TestALaneWhoseFirstEventsComeLongAfterItsBandsKeepsItsProducers(t *testing.
 
 // Two topics share a lane, and one loses an acknowledged event. Up to level 3 it did not wait for
 // the transcript. Now its segment is lost, and the claim of a later term proves that.
-func TestARestoreForgetsOnlyTheProducersOfAPartitionThatLostEvents(t *testing.T) {
+func TestARetryIsStoredOnceAfterARestoreThatMadeAHole(t *testing.T) {
 	for _, from := range []level.Level{3, level.Newest} {
 		// After some busy minutes an idle producer's state has left memory for the store.
 		for _, busy := range []time.Duration{0, 3 * lane.IdleAfter} {
@@ -211,12 +211,15 @@ func loseAnEventOfOneTopic(t *testing.T, from level.Level, busy time.Duration) {
 	must(0, store.Delete(t.Context(), segment.CopyNames(lost)...))
 
 	cat, account := restoreAndMigrate(t.Context(), store, from)
-	if n := strings.Count(account, "its producers are forgotten"); n != 1 || !strings.Contains(account, "even if it was acknowledged") {
+	if n := strings.Count(account, "its producers are forgotten"); n != 0 || !strings.Contains(account, "even if it was acknowledged") {
 		t.Errorf("level %d: the producers of %d topics are forgotten:\n%s", from, n, account)
 	}
 	b = startBroker(t, cat, store, 3)
 	if retry := send(orders, 7, 1); retry.Err != nil || retry.Offset != 1 {
 		t.Errorf("level %d: a retry got offset %d, and %v", from, retry.Offset, retry.Err)
+	}
+	if retry := send(clicks, 7, 0); retry.Err != nil || retry.Offset != 0 {
+		t.Errorf("level %d: a retry from before the hole got offset %d, and %v", from, retry.Offset, retry.Err)
 	}
 	// A stale state would call this out of order for ever.
 	if next := send(clicks, 7, 2); next.Err != nil && !errors.Is(next.Err, lane.ErrUnknownProducer) {

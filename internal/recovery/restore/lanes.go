@@ -369,7 +369,7 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		for partition, slot := range tenant.Partitions() {
 			t.tail += events[slot]
 			t.holding = t.holding || l.producers.held
-			t.forgetful = t.forgetful || !l.producers.held && !l.producers.kept.Has(slot)
+			t.forgetful = t.forgetful || !l.producers.held && !l.producers.kept
 			t.kept[partition], t.ends[partition] = kept[slot], l.Ends[slot]
 		}
 	}

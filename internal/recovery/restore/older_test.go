@@ -209,7 +209,7 @@ func TestWhatAnEarlierLevelsTranscriptLacksBecomesAHoleAndIsSalvaged(t *testing.
 	}
 }
 
-func TestProducersAreForgottenIfAnEarlierLevelsWaitWasSwitchedOffAfterTheLastImage(t *testing.T) {
+func TestProducersMaySkipLostBatchesIfAnEarlierLevelsWaitWasSwitchedOffAfterTheLastImage(t *testing.T) {
 	for _, recordedLater := range []bool{false, true} {
 		w := newWorld(t)
 		w.Create("raises-the-revision", 1)
@@ -219,8 +219,12 @@ func TestProducersAreForgottenIfAnEarlierLevelsWaitWasSwitchedOffAfterTheLastIma
 			w.record()
 		}
 		w.Produce(w.a)
-		if account := w.restoreFromLevel(3); strings.Contains(account, "its producers are forgotten") == recordedLater {
+		if account := w.restoreFromLevel(3); strings.Contains(account, "even if it was acknowledged") == recordedLater {
 			t.Errorf("the account is wrong:\n%s", account)
+		}
+		id, slot := w.a.Place(0)
+		if gap := must(lane.Log{Catalog: w.Catalog}.ReadCheckpoint(w.ctx, id)).Gaps[slot]; (gap > 0) == recordedLater {
+			t.Errorf("batches may have been lost from offset %d on", gap)
 		}
 	}
 }

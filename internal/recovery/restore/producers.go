@@ -21,7 +21,7 @@ type producerTrail struct {
 	checkpoint *lane.Checkpoint
 	base       *lane.Checkpoint              // checkpoint, or an earlier one if its producers are lost
 	entries    map[lane.Position]*lane.Entry // those after base
-	kept       lane.SlotSet
+	kept       bool
 	held       bool // none is kept, and the lane refuses them
 }
 
@@ -105,7 +105,7 @@ func (b *builder) chooseBase(ctx context.Context, p *producerTrail, earlier map[
 	for _, position := range slices.Backward(slices.Sorted(maps.Keys(earlier))) {
 		c := earlier[position]
 		// Entries tell neither of producers that have turned cold, nor of a hold.
-		if !slices.Equal(c.Cold, p.checkpoint.Cold) || c.Hold != p.checkpoint.Hold {
+		if !slices.Equal(c.Cold, p.checkpoint.Cold) || c.Hold != p.checkpoint.Hold || c.Gaps != p.checkpoint.Gaps {
 			return nil
 		}
 		if err := b.verifyHot(ctx, c); !damage.Is(err) {
@@ -132,9 +132,8 @@ func (b *builder) holdProducers(l *laneTail) {
 	l.producers.held = true
 }
 
-// keepProducers gives a lane its producers, in each slot where their state is exactly that of
-// the last restored event. A stale state is worse than none. lost counts the offsets that may
-// have been given out after that event. It reports whether the state could be had.
+// keepProducers gives a lane its producers, as of each slot's last restored event.
+// lost counts the offsets that may have been given out after that. It reports whether the state could be had.
 func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slots]record.Offset) (found bool, _ error) {
 	checkpoint := l.producers.base
 	// Log.Restore wants to see that the lane has reached its checkpoint.
@@ -167,7 +166,7 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 	stale := b.staleSlots(l, state, lost)
 	var base *lane.Checkpoint
 	err = backup.Insist(ctx, func() (err error) {
-		base, err = lane.Log{Store: b.store}.ForgetSlots(ctx, state, checkpoint, stale, b.epoch.NewName)
+		base, err = lane.Log{Store: b.store}.ForgetLost(ctx, state, checkpoint, stale, l.Ends, b.epoch.NewName)
 		return err
 	})
 	if damage.Is(err) {
@@ -176,11 +175,11 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 		return false, err
 	}
 	l.KeepProducers(state, base)
-	l.producers.kept = ^stale
+	l.producers.kept = true
 	return true, nil
 }
 
-// staleSlots returns those in which state is not exactly that of the last restored event.
+// staleSlots returns those in which state is ahead of the last restored event, or producers may be.
 func (b *builder) staleSlots(l *laneTail, state *lane.State, lost [lane.Slots]record.Offset) (stale lane.SlotSet) {
 	for slot, end := range state.Ends {
 		// The slot of a topic that is lost will be given to another.

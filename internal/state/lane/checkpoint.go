@@ -42,6 +42,8 @@ type Checkpoint struct {
 	HotBelowID record.ProducerID `json:"hot_below_id,omitzero"`
 	// Hold refuses the producers whose state is lost.
 	Hold Hold `json:"Hold,omitzero"`
+	// Gaps has, for each slot, the offset from which a restore may have lost acknowledged batches. See State.followsLoss.
+	Gaps [Slots]record.Offset `json:"gaps,omitzero"`
 	// Trimmed is the object with the entries that left the catalog last.
 	// It is not among Objects, and is swept after a while. See Log.Trace.
 	Trimmed      string         `json:"trimmed,omitzero"`
@@ -241,6 +243,7 @@ func (s *State) Adopt(c *Checkpoint) {
 	if c.Position <= s.Head {
 		s.cold = c.Cold
 		s.hold = c.Hold
+		s.gaps = c.Gaps
 		maps.DeleteFunc(s.hot, func(_ record.ProducerID, p *Producer) bool { return p.last.BusyMs < c.ColdMs })
 		s.countPairs()
 	}
@@ -258,7 +261,7 @@ type Image struct {
 // Image freezes s, which has adopted base, as base's successor. Idle producers
 // turn cold only when one is twice as idle as need be, so that runs are few.
 func (s *State) Image(base *Checkpoint) *Image {
-	im := &Image{lane: s.Lane, base: base, next: Checkpoint{Position: s.Head, Clock: s.Clock, Ends: s.Ends, ColdMs: base.ColdMs}}
+	im := &Image{lane: s.Lane, base: base, next: Checkpoint{Position: s.Head, Clock: s.Clock, Ends: s.Ends, ColdMs: base.ColdMs, Gaps: base.Gaps}}
 	if base.Hold.Lasts(s.TimeMs) {
 		im.next.Hold = base.Hold
 	}

@@ -114,6 +114,7 @@ func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry
 		s.Head = entries[0].Position - 1 // the band may have been trimmed before the lane had a checkpoint
 	}
 	s.hold = c.Hold
+	s.gaps = c.Gaps
 	if err := l.readHot(ctx, c, s.hot); err != nil {
 		return nil, err
 	}

@@ -91,6 +91,27 @@ func (p *pair) judge(b *Batch) (verdict, Outcome) {
 	return refuse, used
 }
 
+// followsLoss reports whether b is ahead of p, and a restore may have lost the batches between them. If those
+// were acknowledged they never come again, so the producer must be able to resume, like one that is unknown.
+func (s *State) followsLoss(p *pair, b *Batch) bool {
+	if !p.known() || p.offsets[0] >= s.gaps[b.Slot] || b.Epoch < p.epoch {
+		return false
+	}
+	ahead := (b.Sequence - p.next) & math.MaxInt32
+	return b.Epoch > p.epoch || 0 < ahead && ahead < math.MaxInt32/2
+}
+
+// takeBackTo makes p as it was before its batches from an offset on.
+func (p *pair) takeBackTo(end record.Offset) {
+	for p.known() && p.offsets[0] >= end {
+		earlier := pair{epoch: p.epoch, next: (p.next - p.counts[0]) & math.MaxInt32}
+		copy(earlier.offsets[:], p.offsets[1:])
+		copy(earlier.counts[:], p.counts[1:])
+		copy(earlier.fingerprints[:], p.fingerprints[1:])
+		*p = earlier
+	}
+}
+
 func (p *pair) known() bool { return p != nil && p.counts[0] > 0 }
 
 func (p *pair) accept(offset record.Offset, b *Batch) {

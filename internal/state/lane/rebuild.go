@@ -40,21 +40,27 @@ func (r *Rebuild) KeepProducers(s *State, base *Checkpoint) {
 	r.TimeMs = max(r.TimeMs, s.TimeMs)
 }
 
-// ForgetSlots takes from s, which was restored from base, all that it knows of producers
-// in some slots. It returns the checkpoint to keep it with, whose runs lack that too.
-func (l Log) ForgetSlots(ctx context.Context, s *State, base *Checkpoint, slots SlotSet, newName func() string) (*Checkpoint, error) {
+// ForgetLost takes from s, which was restored from base, the batches that some slots had from their ends on. It returns
+// the checkpoint to keep it with, whose runs lack those too, and which lets those slots' producers skip what is lost.
+func (l Log) ForgetLost(ctx context.Context, s *State, base *Checkpoint, slots SlotSet, ends [Slots]record.Offset, newName func() string) (*Checkpoint, error) {
 	if slots == 0 {
 		return base, nil
 	}
-	s.pairs -= forgetSlots(s.hot, slots)
+	forgetLost(s.hot, slots, ends)
+	s.countPairs()
 	next := *base
+	for slot := range Slot(Slots) {
+		if slots.Has(slot) {
+			next.Gaps[slot] = ends[slot]
+		}
+	}
 	next.Cold = slices.Clone(base.Cold)
 	for i, run := range base.Cold {
 		idle := producers{}
 		if err := l.readCold(ctx, run, idle); err != nil {
 			return nil, err
 		}
-		if forgetSlots(idle, slots) == 0 {
+		if !forgetLost(idle, slots, ends) {
 			continue
 		}
 		var data []byte
@@ -67,23 +73,30 @@ func (l Log) ForgetSlots(ctx context.Context, s *State, base *Checkpoint, slots 
 	return &next, nil
 }
 
-// forgetSlots returns how many pairs went. A producer that has none left
+// forgetLost reports whether any batch went. A producer that has none left
 // stays, or an older state of it in another run would count again.
-func forgetSlots(all producers, slots SlotSet) (pairs int) {
+func forgetLost(all producers, slots SlotSet, ends [Slots]record.Offset) (forgot bool) {
 	for id, p := range all {
 		if p.slots&slots == 0 {
 			continue
 		}
-		left := &Producer{last: p.last, slots: p.slots &^ slots}
+		left := &Producer{last: p.last}
 		for slot := range Slot(Slots) {
-			if left.slots.Has(slot) {
-				left.pairs = append(left.pairs, *p.find(slot))
+			if !p.slots.Has(slot) {
+				continue
+			}
+			kept := *p.find(slot)
+			if slots.Has(slot) {
+				kept.takeBackTo(ends[slot])
+			}
+			forgot = forgot || kept != *p.find(slot)
+			if kept.known() || !slots.Has(slot) {
+				*left.reset(slot) = kept
 			}
 		}
-		pairs += p.width() - left.width()
 		all[id] = left
 	}
-	return pairs
+	return forgot
 }
 
 // Extend takes those runs of e that continue their partitions. e must come after
@@ -159,6 +172,7 @@ func (r *Rebuild) checkpoint(u *upload, last *BandEntry) *Checkpoint {
 		hot = r.producers.encodeHot()
 		c.Clock = r.producers.at(last.TimeMs)
 		c.Cold, c.ColdMs, c.Hold = r.base.Cold, r.base.ColdMs, r.base.Hold
+		c.Gaps = r.base.Gaps
 	}
 	c.Hot = u.add(hot)
 	for entries := range slices.Chunk(r.tail, rebuiltSpill) {

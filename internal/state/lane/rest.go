@@ -37,7 +37,7 @@ func (b *BandLog) Rest(folded *[BandLanes]Folded, nowMs int64) (catalog.Txn, boo
 		if b.isUnused(id, nil) {
 			continue
 		}
-		next := &Checkpoint{Position: last.Position, Clock: c.Clock, Ends: last.Ends(id), ColdMs: c.ColdMs}
+		next := &Checkpoint{Position: last.Position, Clock: c.Clock, Ends: last.Ends(id), ColdMs: c.ColdMs, Gaps: c.Gaps}
 		for _, e := range append(entries, last.Lane(id)) {
 			if e.Position > c.Position {
 				next.Clock = next.after(e)

@@ -165,7 +165,8 @@ func (d *draft) expectResumers(batches []Batch) {
 		held := producer == nil && d.state.hold.holds(b.Producer, d.clock.TimeMs)
 		// The pair takes memory even if its batch is then refused, so it needs a ration of its own.
 		crowded := d.state.rationsPairs && d.expected >= d.state.ration
-		if held || crowded || producer.find(b.Slot).known() {
+		stored := producer.find(b.Slot)
+		if held || crowded || stored.known() && !d.state.followsLoss(stored, b) {
 			continue
 		}
 		expecting, taken := d.changed.at(b.Producer, b.Slot)
@@ -263,6 +264,9 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	idle := !hot || d.clock.BusyMs-producer.last.BusyMs >= IdleAfter.Milliseconds() || forgettable(producer.last.TimeMs, d.clock.TimeMs)
 	returning := idle && !d.returned[b.Producer]
 	v, outcome := p.judge(b)
+	if v == refuse && d.state.followsLoss(p, b) {
+		outcome = refused(ErrUnknownProducer)
+	}
 	// A producer without a history takes a few bytes, which the bound on batches allows for.
 	if returning && producer != nil && v != repeat && d.returnedBytes > maxReturnBytes {
 		return refuse, refused(ErrCrowded)

@@ -55,6 +55,7 @@ type State struct {
 	pairs int // of all in hot
 	cold  []ColdRun
 	hold  Hold
+	gaps  [Slots]record.Offset // see Checkpoint.Gaps
 
 	rationed     SlotSet // see Ration
 	ration       int     // how many producers those slots take in one call of Sequence
