@@ -1,4 +1,4 @@
-# A repair brought a deleted key back from files that a restore had kept (open)
+# A repair brought a deleted key back from files that a restore had kept (narrowed)
 
 **Who found it.** It was a known exception to promise 137. Independent testing of the operator's tools showed it on real processes.
 
@@ -14,6 +14,13 @@ Independent testing of that fix found that it gave up 99 live keys which a kept 
 
 The same testing revived a key in three more ways. A restore from an old file takes rows from kept files, or from a segment that a slow table keeps, though a sound compacted file is there. A repair takes them from such a segment too.
 
-**Left to try.** Record in a table's root how far tombstones have been dropped, and judge every source by that. In a restore, let a newer file's compacted offsets beat older rows.
+**Not built.** To record in the root how far tombstones were dropped. That tells which sources are suspect, but not which of their rows. In any topic that ever dropped a tombstone, it would again choose between losing live keys and reviving dead ones.
 
-**Tests.** `TestARepairBringsNoDeletedKeyBack` and `TestARestoreFromAnOldFileBringsNoDeletedKeyBack` are expected to fail.
+**Fix.** What was missing is where the lost file's holes were. So every file with compacted holes now has a *hole map* beside it, stored before it is proposed and swept with it. A repair takes no row where the file's map has a hole, and any source's row elsewhere.
+For offsets that no known file has, as in a restore from an old backup, all the table's maps count, and a file with rows that one of them drops is not taken as it is. Losses in a compacted file are now reported exactly, too.
+
+**Tests.** `TestARepairBringsNoDeletedKeyBack` and `TestARestoreFromAnOldFileBringsNoDeletedKeyBack`. Both also keep a live key.
+
+**Cost.** Each compacted file takes one more PUT, of about two bytes for each stretch of holes, and its runs with holes are decoded once more. That was not measured. Nothing scrubs the maps.
+
+**What remains.** A file without a map, because an earlier release wrote it or both are lost: `TestARepairWithoutAHoleMapBringsNoDeletedKeyBack`. No object then says which row was deleted.

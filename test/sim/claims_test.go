@@ -14,6 +14,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/restore"
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -135,9 +136,9 @@ func (w *world) isStranded(topic string, partition int32, offset int64) bool {
 	return w.stranded[place{topic, partition, offset}]
 }
 
-func (w *world) restoreInto(fresh *catalog.Memory) error {
+func (w *world) restoreInto(fresh *catalog.Memory, files ...*backup.Image) error {
 	ctx := context.Background()
-	account, err := restore.Run(ctx, restore.Config{Catalog: fresh, Store: w.store, Bucket: bucket, Logger: slog.New(slog.DiscardHandler)})
+	account, err := restore.Run(ctx, restore.Config{Catalog: fresh, Store: w.store, Bucket: bucket, Backups: files, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

@@ -1,16 +1,23 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // deleteAfterARestoreAndRepair deletes a key whose value is in a kept file, and loses the compacted file.
-func (l *ledger) deleteAfterARestoreAndRepair() *repair.Report {
+func (l *ledger) deleteAfterARestoreAndRepair(withMap bool) *repair.Report {
 	l.write("a=1 b=1 c=1")
 	time.Sleep(time.Minute)
 	l.loseAndRestoreCatalog()
@@ -23,14 +30,71 @@ func (l *ledger) deleteAfterARestoreAndRepair() *repair.Report {
 		l.t.Fatalf("the deleted value was not in the first file: %+v", lost.Runs)
 	}
 	must(0, l.store.Memory.Delete(l.t.Context(), lost.Object))
+	if !withMap {
+		must(0, l.store.Memory.Delete(l.t.Context(), index.HoleMapName(lost.Object)))
+	}
 	return must(repair.Run(l.t.Context(), repair.Config{Catalog: l.catalog, Store: l.store, Bucket: bucket, AcceptLoss: true}))
 }
 
 func TestARepairUsesAKeptFileWhileTheTombstonesAfterItAreInTheBucket(t *testing.T) {
 	withLedger(t, 10*time.Minute, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
-		if report := l.deleteAfterARestoreAndRepair(); len(report.Lost) > 0 {
+		if report := l.deleteAfterARestoreAndRepair(false); len(report.Lost) > 0 {
 			l.t.Error(report.Summary())
 		}
 		l.expect(2*time.Minute, "2:c=1 4:b=2")
+	})
+}
+
+// With a grace period of a second, no object has the tombstone any more. Only the kept file has the live key.
+func TestARepairBringsNoDeletedKeyBack(t *testing.T) {
+	withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
+		report := l.deleteAfterARestoreAndRepair(true)
+		want := "2:c=1 4:b=2 5:d=1"
+		for _, lost := range report.Lost {
+			if lost.First != 4 || lost.End != 5 {
+				l.t.Error(report.Summary())
+			}
+			want = "2:c=1 5:d=1" // it had been merged into the lost file
+		}
+		l.write("d=1")
+		l.expect(2*time.Minute, want)
+	})
+}
+
+func TestARestoreFromAnOldFileBringsNoDeletedKeyBack(t *testing.T) {
+	withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
+		ctx := l.t.Context()
+		l.write("a=1 b=1 c=1")
+		time.Sleep(time.Minute)
+		l.loseAndRestoreCatalog()
+		file := must(backup.Take(ctx, l.catalog))
+		l.skip(time.Hour)
+		l.write("a b=2")
+		l.expect(4*time.Minute, "2:c=1 4:b=2")
+
+		l.end()
+		for _, image := range l.store.Objects(backup.Folder) {
+			must(0, l.store.Memory.Delete(ctx, image.Name))
+		}
+		fresh := catalog.NewMemory()
+		must(0, l.restoreInto(fresh, file))
+		l.catalog = fresh
+		l.link = fresh
+		l.restartAll(l.nodes)
+		l.expect(2*time.Minute, "2:c=1 4:b=2")
+	})
+}
+
+func TestARepairWithoutAHoleMapBringsNoDeletedKeyBack(t *testing.T) {
+	withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
+		l.deleteAfterARestoreAndRepair(false)
+		time.Sleep(2 * time.Minute)
+		client := l.newClient(kgo.ConsumeTopics(ledgerTopic))
+		defer client.Close()
+		var verdict error
+		if first := client.PollFetches(l.t.Context()).Records()[0]; first.Offset == 0 {
+			verdict = fmt.Errorf("key %s is back", first.Key)
+		}
+		knownbug.Shows(l.t, verdict)
 	})
 }

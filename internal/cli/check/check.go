@@ -195,6 +195,9 @@ func (a *audit) weigh(ctx context.Context) error {
 			return err
 		}
 		r.Objects, r.Bytes = r.Objects+1, r.Bytes+object.Size
+		if _, isMap := index.FileOfHoleMap(object.Name); isMap {
+			continue
+		}
 		inFolder := func(folder string) bool { return strings.HasPrefix(object.Name, folder) }
 		original := strings.TrimSuffix(object.Name, index.SpareSuffix)
 		isNamed := func(name string) bool { return a.named[name] }

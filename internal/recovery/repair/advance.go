@@ -131,6 +131,10 @@ func (t *tableLook) candidatesFor(ctx context.Context, b Behind) (named map[stri
 	unnamed := slices.DeleteFunc(slices.Sorted(maps.Keys(t.sizes)), func(object string) bool {
 		return named[object] || path.Dir(object) != folder || !b.IsOfEpoch(object)
 	})
+	dropped, err := t.allDropped(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	described, err := t.describe(ctx, unnamed)
 	for _, n := range described {
 		// One with holes may be a repair's that was never committed, and another may have those rows.
@@ -138,6 +142,7 @@ func (t *tableLook) candidatesFor(ctx context.Context, b Behind) (named map[stri
 			files = append(files, n)
 		}
 	}
+	files = slices.DeleteFunc(files, func(n *index.Node) bool { return hasDroppedRows(n, dropped) })
 	slices.SortFunc(files, newestFirst)
 	return named, files, err
 }

@@ -1,17 +1,21 @@
 package repair
 
-// The sources of a compacted file have rows that compaction had dropped, and the index does not
-// say which. A superseded row does no harm: the chain is compacted again. But a deleted key
-// would come back for good if its tombstone has gone meanwhile. The object that had the tombstone
-// left the table after the one that had the row, so it is among the sources too.
+// The sources of a compacted file have rows that compaction had dropped. A deleted key would come back
+// for good if its tombstone has gone meanwhile, so no row is taken where a hole map has a hole.
+//
+// A file from before format level 5 has no map. Its rows are left out if some source has a later tombstone.
 
 import (
 	"context"
+	"maps"
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // tombstones has the offset of the last one of each key.
@@ -75,4 +79,76 @@ func (all tombstones) add(some rows, ends offsets) {
 			}
 		}
 	}
+}
+
+// droppedFrom returns the holes of a file, as far as a map tells. For offsets that no known file has, it is allDropped.
+func (t *tableLook) droppedFrom(ctx context.Context, n *index.Node) (index.HoleMap, error) {
+	if n.Object == "" {
+		return t.allDropped(ctx)
+	}
+	if n.Holes().Of(hole.Compacted) == 0 {
+		return index.HoleMap{}, nil
+	}
+	return t.readHoleMap(ctx, index.HoleMapName(n.Object))
+}
+
+// readHoleMap returns an empty one in place of one that is lost.
+func (t *tableLook) readHoleMap(ctx context.Context, object string) (holes index.HoleMap, _ error) {
+	damage, err := confirm(ctx, func(ctx context.Context) error {
+		data, err := t.store.Get(ctx, object, objstore.Whole)
+		if err == nil {
+			holes, err = index.DecodeHoleMap(data)
+		}
+		return err
+	})
+	if damage != nil {
+		return index.HoleMap{}, nil
+	}
+	return holes, err
+}
+
+// allDropped returns the holes of all the table's maps. A compaction that was
+// never committed counts too, since the rows that it dropped were superseded all the same.
+func (t *tableLook) allDropped(ctx context.Context) (index.HoleMap, error) {
+	forks, err := t.readForks(ctx)
+	if err != nil {
+		return index.HoleMap{}, err
+	}
+	if err := t.findingDonors.Acquire(ctx, 1); err != nil {
+		return index.HoleMap{}, err
+	}
+	defer t.findingDonors.Release(1)
+	if t.dropped != nil {
+		return *t.dropped, nil
+	}
+	var all index.HoleMap
+	var mu sync.Mutex
+	err = each(slices.Collect(maps.Keys(t.sizes)), maxParallelReads, func(object string) error {
+		file, isMap := index.FileOfHoleMap(object)
+		if !isMap {
+			return nil
+		}
+		holes, err := t.readHoleMap(ctx, object)
+		if err != nil || holes.Unaccepted {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		all.Add(holes, func(partition int32) record.Offset {
+			return t.sharedEnd(forks, file, index.Run{Partition: partition, End: math.MaxInt64})
+		})
+		return nil
+	})
+	if err == nil {
+		t.dropped = &all
+	}
+	return all, err
+}
+
+// hasDroppedRows reports whether a file has fewer holes than are known among its offsets.
+func hasDroppedRows(n *index.Node, dropped index.HoleMap) bool {
+	return slices.ContainsFunc(n.Runs, func(run index.Run) bool {
+		_, count := dropped.Within(run)
+		return count > run.Holes.Total()
+	})
 }

@@ -105,6 +105,7 @@ type assembly struct {
 	options    tablefile.Options
 	sources    map[int32][]*source // by partition, the most trusted first
 	tombstones tombstones
+	dropped    index.HoleMap // no source's row is taken for these
 
 	loaded      *simplelru.LRU[*source, rows]
 	loadedBytes int
@@ -168,6 +169,10 @@ func (t *tableLook) rewriteOnce(ctx context.Context, o order, sources sourceFind
 
 // assemble writes all of want's offsets. It searches thoroughly before it calls any lost.
 func (t *tableLook) assemble(ctx context.Context, want *index.Node, room int, sources sourceFinder) (a *assembly, _ error) {
+	dropped, err := t.droppedFrom(ctx, want)
+	if err != nil {
+		return nil, err
+	}
 	tried := 0
 	for _, thorough := range []bool{false, true} {
 		all, err := sources(thorough)
@@ -180,6 +185,7 @@ func (t *tableLook) assemble(ctx context.Context, want *index.Node, room int, so
 		tried = len(all)
 		a = newAssembly(want, t.table.Layout, all)
 		a.room = room
+		a.dropped = dropped
 		a.options = tablefile.Options{}
 		a.lossCause = t.lossCause
 		if a.tombstones, err = t.findTombstones(ctx, want, all); err != nil {
@@ -216,8 +222,13 @@ func (t *tableLook) finishRewrite(ctx context.Context, o order, a *assembly) (*r
 		if !info.Holes().IsZero() {
 			file.Info.MinCommit, file.Info.MaxCommit = o.holeTimes(&info)
 		}
-		if file.HasObject() && upload {
-			put := func(ctx context.Context) error { return t.uploader.Put(ctx, file.Object, data, info) }
+		if upload {
+			put := func(ctx context.Context) error {
+				if err := t.uploader.PutHoleMap(ctx, file.Object, data, info, len(w.lost) > 0); err != nil || !file.HasObject() {
+					return err
+				}
+				return t.uploader.Put(ctx, file.Object, data, info)
+			}
 			if err := inspect.Confirm(ctx, put); err != nil {
 				return nil, err
 			}
@@ -254,11 +265,28 @@ type gap struct {
 // addRun writes one partition's offsets.
 func (a *assembly) addRun(ctx context.Context, run index.Run) error {
 	a.hour = iceberg.HourOf(a.want.MinCommit)
+	// From here on the run's holes are only those that no map places.
+	dropped, count := a.dropped.Within(run)
+	placed := takeHoles(&run.Holes, count)
+	placed = placed.Plus(hole.Count(hole.Compacted, count-placed.Total()))
+
 	oldHoles := run.Holes
 	a.borrowed = false
 	var gaps []gap
 	for at := run.First; at < run.End; {
-		found, g, err := a.find(ctx, run, at)
+		end := run.End
+		if len(dropped) > 0 {
+			end = dropped[0].First
+		}
+		if at == end {
+			if err := a.addHoles(run.Partition, gap{first: at, end: dropped[0].End}, &placed); err != nil {
+				return err
+			}
+			at = dropped[0].End
+			dropped = dropped[1:]
+			continue
+		}
+		found, g, err := a.find(ctx, run, at, end)
 		if err != nil {
 			return err
 		}
@@ -296,9 +324,9 @@ func (a *assembly) addRow(partition int32, r *row) error {
 	return w.Add(partition, r.offset, r.commitMs, &r.Record)
 }
 
-// find returns consecutive rows of a run from an offset on, or else the gap there.
-func (a *assembly) find(ctx context.Context, run index.Run, at record.Offset) ([]row, gap, error) {
-	g := gap{first: at, end: run.End}
+// find returns consecutive rows of a run from an offset on, or else the gap there. Neither passes end.
+func (a *assembly) find(ctx context.Context, run index.Run, at, end record.Offset) ([]row, gap, error) {
+	g := gap{first: at, end: end}
 	for _, s := range a.sources[run.Partition] {
 		for _, has := range s.runs {
 			if has.Partition != run.Partition || has.End <= at || a.unusable[s] {
@@ -330,13 +358,13 @@ func (a *assembly) find(ctx context.Context, run index.Run, at record.Offset) ([
 					g.end = min(g.end, of[i].offset)
 				}
 			case !isRow:
-				g = gap{first: at, end: min(run.End, has.End), recorded: true}
+				g = gap{first: at, end: min(end, has.End), recorded: true}
 				if i < len(of) {
 					g.end = min(g.end, of[i].offset)
 				}
 				return nil, g, nil
 			default:
-				if found := a.consecutive(of[i:], run.End); len(found) > 0 {
+				if found := a.consecutive(of[i:], end); len(found) > 0 {
 					a.used[s.object] = true
 					a.borrowed = a.borrowed || s.object != a.want.Object
 					return found, g, nil

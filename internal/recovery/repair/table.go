@@ -92,10 +92,11 @@ type tableLook struct {
 	sizes      map[string]int64
 	tails      map[topic.Share]*tail
 
-	findingDonors *semaphore.Weighted           // guards the next three
+	findingDonors *semaphore.Weighted           // guards the next four
 	donors        []*source                     // nil until they are needed
 	forks         []backup.Fork                 // likewise
 	unswept       map[topic.Share][]*lane.Entry // likewise
+	dropped       *index.HoleMap                // likewise
 	forksGuessed  bool                          // they are lost, so earlier files are left out
 
 	outdated bool // see settled

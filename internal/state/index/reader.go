@@ -104,8 +104,17 @@ func (r *Reader) Chains(ctx context.Context, root *Root) ([]Chain, error) {
 // the table files. It caches only the names, so asking again is cheap even for
 // a table whose pages would not fit.
 func (r *Reader) Objects(ctx context.Context, root *Root, visit func(object string)) error {
+	return r.Names(ctx, root, func(name string, isObject bool) {
+		if isObject {
+			visit(name)
+		}
+	})
+}
+
+// Names is Objects, but also tells of the files that are all holes, and so have a name and no object.
+func (r *Reader) Names(ctx context.Context, root *Root, visit func(name string, isObject bool)) error {
 	for _, object := range root.Objects() {
-		visit(object)
+		visit(object, true)
 	}
 	sections, err := r.sections(ctx, root)
 	for i := 0; err == nil && i < len(sections); i++ {
@@ -114,11 +123,9 @@ func (r *Reader) Objects(ctx context.Context, root *Root, visit func(object stri
 	return err
 }
 
-func (r *Reader) objects(ctx context.Context, nodes []*Node, visit func(string)) error {
+func (r *Reader) objects(ctx context.Context, nodes []*Node, visit func(string, bool)) error {
 	for _, n := range nodes {
-		if n.HasObject() {
-			visit(n.Object)
-		}
+		visit(n.Object, n.HasObject())
 		if n.IsFile() {
 			continue
 		}

@@ -79,11 +79,12 @@ func (s *Sweeper) SweepTables(ctx context.Context) error {
 		if !ok || !below(object.Name, fence.Horizon) || unreadable[id] != nil || has(sentenced, object.Name) {
 			continue
 		}
-		if t := tables[id]; t != nil && (has(s.censuses[id].named, object.Name) || proposes(t, object.Name)) {
+		owner, _ := index.FileOfHoleMap(object.Name) // a hole map stays for as long as its file
+		if t := tables[id]; t != nil && (has(s.censuses[id].named, owner) || proposes(t, owner)) {
 			continue
 		}
 		// It may be the only copy of events that a restore could not bring back.
-		if (tables[id] != nil || unknown[id]) && below(object.Name, kept) && path.Dir(object.Name) == path.Dir(index.FileName(id, "")) {
+		if (tables[id] != nil || unknown[id]) && below(object.Name, kept) && path.Dir(owner) == path.Dir(index.FileName(id, "")) {
 			continue
 		}
 		if orphans = append(orphans, object.Name); len(orphans) == maxDoomed {
@@ -137,7 +138,7 @@ func (c *census) update(ctx context.Context, reader *index.Reader, root *index.R
 	for _, object := range objects {
 		name(object)
 	}
-	if err := reader.Objects(ctx, root, name); err != nil {
+	if err := reader.Names(ctx, root, func(object string, _ bool) { name(object) }); err != nil {
 		return err
 	}
 	name(root.SpareStarts())

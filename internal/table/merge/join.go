@@ -120,6 +120,9 @@ func (m *Merger) offer(ctx context.Context, t *topic.Topic, p *index.Proposal, d
 			return err
 		}
 	}
+	if err := m.checker.PutHoleMap(ctx, p.Object, data, p.Info, false); err != nil {
+		return err
+	}
 	if err := index.Propose(ctx, m.Cluster, m.Topics, []index.Offer{{Topic: t.ID, Proposal: p}}); err != nil {
 		return err
 	}

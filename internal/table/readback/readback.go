@@ -18,7 +18,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -75,6 +77,19 @@ func (c *Checker) Put(ctx context.Context, name string, data []byte, info tablef
 		return err
 	}
 	return c.confirm(name, data, info)
+}
+
+// PutHoleMap uploads a file's index.HoleMap, if compaction has dropped any of its rows. The file must not be proposed without.
+func (c *Checker) PutHoleMap(ctx context.Context, name string, data []byte, info tablefile.Info, unaccepted bool) error {
+	if info.Holes().Of(hole.Compacted) == 0 {
+		return nil
+	}
+	holes, err := index.MapHoles(data, info)
+	if err != nil {
+		return fmt.Errorf("finding the holes of %s: %w", name, err)
+	}
+	holes.Unaccepted = unaccepted
+	return c.store.Put(ctx, index.HoleMapName(name), holes.Encode())
 }
 
 // PutCopy is Put for a file whose events stay elsewhere too. It saves the reading,
