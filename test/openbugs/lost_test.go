@@ -13,7 +13,3 @@ func TestADamagedRecordOfAnUpgradeLosesNoEvent(t *testing.T) {
 func TestADamagedGenerationExpiresNoGroup(t *testing.T) {
 	play(t, "damage/damaged_generation_expires_groups.py")
 }
-
-func TestARestoreFromAnOldFileKeepsTheEventsFromJustBeforeARestart(t *testing.T) {
-	play(t, "operator/old_file_tail.py", "slow", "--restart")
-}

@@ -10,10 +10,6 @@ func TestAValueOfTheAvroSchemaBytesIsReadAsItsSerializerMeant(t *testing.T) {
 	play(t, "secured/avro-bytes-keep-their-length")
 }
 
-func TestARetryIsStoredOnceAfterARestoreThatMadeAHole(t *testing.T) {
-	play(t, "operator/forgotten_producer.py")
-}
-
 func TestADenialCoversSalvagedEvents(t *testing.T) {
 	play(t, "operator/salvage_bypasses_denial.py")
 }
@@ -58,16 +54,8 @@ func TestAKafkaJSRewindOutlastsAPauseOfTheCatalog(t *testing.T) {
 	play(t, "clients/kafkajs-rewind-in-a-catalog-pause", "--monitor")
 }
 
-func TestARestoreFromAnOldFileBringsNoDeletedKeyBack(t *testing.T) {
-	play(t, "operator/revived_key.py", "--from")
-}
-
 func TestRollingForwardRepeatsNoSchemaID(t *testing.T) {
 	play(t, "operator/schema_id_put_back.py")
-}
-
-func TestARepairBringsNoDeletedKeyBack(t *testing.T) {
-	play(t, "operator/revived_key.py")
 }
 
 func TestAnOutsideEtcdThatIsPutBackMemberByMemberGivesNoOldAnswer(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -55,10 +56,11 @@ type Recorder struct {
 	cursors           *catalog.Fresh[*storedCursor]
 	known             atomic.Pointer[storedCursor] // the last that cursors has read
 
-	stepping *semaphore.Weighted // guards idleAt
-	idleAt   catalog.Revision
-	copying  *semaphore.Weighted // held while entries are copied, and guards forgotAt
-	forgotAt time.Time
+	stepping      *semaphore.Weighted // guards the next two
+	idleAt        catalog.Revision
+	markedDeleted map[topic.ID]bool
+	copying       *semaphore.Weighted // held while entries are copied, and guards forgotAt
+	forgotAt      time.Time
 
 	complaints        rate.Sometimes
 	images, bytes     *prometheus.CounterVec
@@ -218,6 +220,9 @@ func (r *Recorder) step(ctx context.Context) (cursor, error) {
 	case d.news:
 		if err := r.store(ctx, d.image); err != nil {
 			return cursor{}, err
+		}
+		if err := r.markDeletions(ctx, d); err != nil {
+			r.cfg.Logger.Info("cannot mark the files of a deleted topic, so a restore from an older backup would make it again", "error", err)
 		}
 	case !awaited:
 		if len(d.damaged) == 0 {

@@ -71,7 +71,6 @@ type builder struct {
 	fromFile                bool       // a backup was given, so the bucket may be any distance ahead of what is known
 	filesAreFar             bool       // see noteFarFiles
 	unknownTopics           []topic.ID // whose table files are kept
-	presumedDeleted         []topic.ID // by the age of their files alone
 	strayFiles              map[topic.ID][]strayFile
 	unplaced                map[laneSlot]record.Offset // the stray records of slots that no image knows of
 	forks, passedOver       []backup.Fork

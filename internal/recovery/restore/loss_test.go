@@ -516,8 +516,8 @@ func TestAnAccountTellsOfNoLossThatDidNotHappen(t *testing.T) {
 				w.record()
 				w.Produce(w.a)
 			},
-			says: []string{"even if it was acknowledged", "Only topics with ack.after.transcript=false", "to be forgotten"},
-			omit: []string{"NO ACKNOWLEDGED EVENT", "Repeat any"},
+			says: []string{"even if it was acknowledged", "Only topics with ack.after.transcript=false"},
+			omit: []string{"NO ACKNOWLEDGED EVENT", "Repeat any", "forgotten"},
 		},
 		"a damaged image": {
 			from: level.Newest,

@@ -19,8 +19,10 @@ import (
 const unsweptGenerations = 45
 
 // settleStranded takes the stranded claims that it can, and has the offsets of the others skipped.
-func (b *builder) settleStranded(context.Context) error {
+func (b *builder) settleStranded(ctx context.Context) error {
 	filed, newest := b.filedBySlot(), b.newestGeneration()
+	taken := map[*lane.BandEntry]bool{}
+	var unsure [][]*lane.BandEntry // all uncut claims, of the bands in which some have no witness
 	for band, sequel := range b.sequels {
 		var uncut []*lane.BandEntry
 		// Without a sign of later commits, the gap is a segment that was still on its way.
@@ -28,17 +30,38 @@ func (b *builder) settleStranded(context.Context) error {
 			uncut = b.uncutAmong(sequel)
 		}
 		committed := committedByTerm(uncut)
-		taken := map[*lane.BandEntry]bool{}
 		for _, claim := range uncut {
-			// The term that cut an old claim may have left only late claims, which the sweep has had.
-			generation, _ := cluster.GenerationOf(claim.Segment)
-			couldBeNext := generation+unsweptGenerations > newest && b.leavesNoGap(claim, filed)
 			_, hasBlocks := copies.Listed(b.objects, claim.Segment)
-			if hasBlocks && (claim.Position <= committed[termOf(claim)] || couldBeNext) {
+			if hasBlocks && claim.Position <= committed[termOf(claim)] {
 				b.addBandEntry(claim)
 				taken[claim] = true
 			}
 		}
+		if slices.ContainsFunc(uncut, func(claim *lane.BandEntry) bool { return !taken[claim] }) {
+			unsure = append(unsure, uncut)
+		}
+	}
+
+	rivals := rivalry{builder: b, filed: filed}
+	for _, uncut := range unsure {
+		for _, claim := range uncut {
+			if _, hasBlocks := copies.Listed(b.objects, claim.Segment); taken[claim] || !hasBlocks || !b.leavesNoGap(claim, filed) {
+				continue
+			}
+			// The term that cut an old claim may have left only late claims, which the sweep has had.
+			if generation, _ := cluster.GenerationOf(claim.Segment); generation+unsweptGenerations <= newest {
+				if contested, err := rivals.contest(ctx, claim, uncut); err != nil {
+					return err
+				} else if contested {
+					continue
+				}
+			}
+			b.addBandEntry(claim)
+			taken[claim] = true
+		}
+	}
+
+	for _, sequel := range b.sequels {
 		for _, claim := range sequel.Stranded {
 			if !taken[claim] {
 				b.strand(claim, sequel.Lost)

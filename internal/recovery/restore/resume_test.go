@@ -1,12 +1,15 @@
 package restore
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 	"testing/synctest"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/table/gc"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func (w *world) sweepLog() {
@@ -60,6 +63,12 @@ func TestARestoreFromAnOldFileTakesNoClaimThatWasCut(t *testing.T) {
 			w.Upload(w.a)
 			w.Produce(w.a)
 		},
+		"by hidden terms, after which the offsets join up": func(w *world) {
+			w.passASlowWriter()
+			w.Pass(unsweptGenerations)
+			w.sweepLog()
+			w.Produce(w.a)
+		},
 		"by a term that the sweep has hidden": func(w *world) {
 			w.passASlowWriter()
 			w.Pass(unsweptGenerations)
@@ -84,4 +93,61 @@ func TestARestoreFromAnOldFileTakesNoClaimThatWasCut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARestoreFromAnOldFileKeepsTheEventsFromJustBeforeARestart(t *testing.T) {
+	for name, lastOfTerm := range map[string]func(*world){
+		"one claim": func(w *world) { w.Produce(w.a) },
+		"two at once": func(w *world) {
+			_, first := w.Upload(w.a)
+			_, second := w.Upload(w.a)
+			w.Must(first())
+			w.Must(second())
+		},
+		"one whose witness is swept": func(w *world) {
+			w.Produce(w.a)
+			w.Produce(w.b)
+			w.fold(w.b)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				file, _ := w.fileThatTheSweepOvertakes()
+				for range 2 {
+					lastOfTerm(w)
+					w.commitEntries(lane.Band(0).Opener(w.newest(0), 1, 0))
+				}
+				w.Pass(unsweptGenerations)
+				w.sweepLog()
+				w.Produce(w.a)
+				before := w.consume()
+
+				account := w.restoreFromFile(file)
+				if after := w.consume(); !reflect.DeepEqual(before, after) {
+					t.Fatalf("%v are lost, and %d events are salvaged:\n%s", after.lost(t, before.events), len(after.salvaged), account)
+				}
+				w.wantAllBack(before)
+			})
+		})
+	}
+}
+
+func TestARestoreFromAnOldFileKeepsTheEventsOfASlowWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		file, _ := w.fileThatTheSweepOvertakes()
+		w.passASlowWriter()
+		w.Pass(unsweptGenerations)
+		w.sweepLog()
+		w.Produce(w.a)
+		before := w.consume()
+
+		w.restoreFromFile(file)
+		var verdict error
+		if after := w.consume(); len(after.events) < len(before.events) {
+			verdict = fmt.Errorf("%v are lost", after.lost(t, before.events))
+		}
+		knownbug.Shows(t, verdict)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -55,7 +56,7 @@ func (b *builder) lostTopics(ctx context.Context) (map[topic.ID]bool, error) {
 		}
 	}
 	for object := range b.objects {
-		if id, ok := topicOf(object); ok && !b.mayBeStray(object) {
+		if id, ok := topicOf(object); ok && (!b.mayBeStray(object) || backup.IsDeletionMark(object)) {
 			delete(lost, id)
 		}
 	}
@@ -70,7 +71,6 @@ func (b *builder) lostTopics(ctx context.Context) (map[topic.ID]bool, error) {
 	for id := range lost {
 		if !b.mayLackImages() && b.predatesImage(b.strayFiles[id]) {
 			delete(lost, id)
-			b.presumedDeleted = append(b.presumedDeleted, id)
 		}
 	}
 	return lost, err

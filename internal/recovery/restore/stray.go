@@ -59,7 +59,7 @@ func (b *builder) readStrayFiles(ctx context.Context) error {
 	work.SetLimit(maxParallel)
 	for object := range b.objects {
 		id, ok := topicOf(object)
-		if !ok || path.Dir(object) != path.Dir(index.FileName(id, "")) || !b.mayBeStray(object) {
+		if !ok || !isTableFile(id, object) || !b.mayBeStray(object) {
 			continue
 		}
 		if t := b.tables[id]; t == nil || !t.named[object] {
@@ -162,6 +162,10 @@ func topicOf(object string) (topic.ID, bool) {
 	return id, err == nil && strings.HasPrefix(object, snapshot.Folder(id))
 }
 
+func isTableFile(id topic.ID, object string) bool {
+	return path.Dir(object) == path.Dir(index.FileName(id, "")) && !backup.IsDeletionMark(object)
+}
+
 // findFooter reports a damaged file, and returns neither a footer nor an error for it.
 func (b *builder) findFooter(ctx context.Context, object string) (footer *tablefile.Footer, _ error) {
 	err := backup.Insist(ctx, func() (err error) {
@@ -180,7 +184,7 @@ func (b *builder) findFooter(ctx context.Context, object string) (footer *tablef
 }
 
 // keepFiles has the sweep leave the table files from before the restore, so that a repair can use them.
-// That includes those of a topic which may be lost, and could not be told from one that was deleted.
+// That includes those of deleted topics, since one that is lost cannot always be told from those.
 func (b *builder) keepFiles(ctx context.Context) error {
 	unknown := map[topic.ID]bool{}
 	for _, item := range b.Root.In(catalog.Key(cluster.KeptFilesKey)) { // of an earlier restore
@@ -193,12 +197,9 @@ func (b *builder) keepFiles(ctx context.Context) error {
 		}
 	}
 	for object := range b.objects {
-		if id, ok := topicOf(object); ok && b.mayLackImages() && b.mayBeStray(object) {
+		if id, ok := topicOf(object); ok && isTableFile(id, object) {
 			unknown[id] = true
 		}
-	}
-	for _, id := range b.presumedDeleted {
-		unknown[id] = true
 	}
 	maps.DeleteFunc(unknown, func(id topic.ID, _ bool) bool { return b.tables[id] != nil })
 	b.unknownTopics = slices.SortedFunc(maps.Keys(unknown), compareIDs)
@@ -218,8 +219,13 @@ type straySegment struct {
 	copies []string
 	named  []segment.Ref // in order
 
-	blocks []*segment.Block // the others, once they are read
+	blocks []strayBlock // the others, once they are read
 	err    error
+}
+
+type strayBlock struct {
+	*segment.Block
+	ref segment.Ref
 }
 
 // readStrayBlocks counts and salvages the records of the stray blocks.
@@ -322,7 +328,7 @@ func (b *builder) readStray(ctx context.Context, s *straySegment) (worst error) 
 	return worst
 }
 
-func (b *builder) readStrayCopy(ctx context.Context, s *straySegment, object string) (blocks []*segment.Block, _ error) {
+func (b *builder) readStrayCopy(ctx context.Context, s *straySegment, object string) (blocks []strayBlock, _ error) {
 	// As a rule all but the trailer is named.
 	var offset int64
 	for _, ref := range s.named {
@@ -348,7 +354,7 @@ func (b *builder) readStrayCopy(ctx context.Context, s *straySegment, object str
 		if block, err := segment.Decode(stored, nil); err != nil {
 			damaged = err
 		} else {
-			blocks = append(blocks, block)
+			blocks = append(blocks, strayBlock{block, ref})
 		}
 	}
 	return blocks, damaged

@@ -66,11 +66,9 @@ func TestATopicThatWasMadeAndDeletedAfterTheFileIsNotMadeAgain(t *testing.T) {
 		w.record()
 
 		w.restoreFromFile(file)
-		var verdict error
 		if back := w.Topics.Current().ByID(brief.ID); back != nil {
-			verdict = fmt.Errorf("the deleted topic is back as %s", back.Name)
+			t.Errorf("the deleted topic is back as %s", back.Name)
 		}
-		knownbug.Shows(t, verdict)
 	})
 }
 
@@ -83,10 +81,13 @@ func TestADeletedTopicsFilesFromBeforeARestoreAreKeptUntilTheyAreReleased(t *tes
 		before := len(w.filesOf(w.a))
 
 		w.sweepAll()
-		var verdict error
 		if left := len(w.filesOf(w.a)); left < before {
-			verdict = fmt.Errorf("%d of %d files are left", left, before)
+			t.Errorf("%d of %d files are left", left, before)
 		}
-		knownbug.Shows(t, verdict)
+		w.Must(Release(w.ctx, w.Catalog, w.Store))
+		w.sweepAll()
+		if left := w.filesOf(w.a); len(left) > 0 {
+			t.Errorf("%v are left after their release", left)
+		}
 	})
 }
