@@ -256,7 +256,7 @@ func (p *parts) addHTTP() {
 		Catalog: p.catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: p.member, Topics: p.topics, Schemas: schemas, Now: cfg.Now,
 		LayoutRoom:  &fold.LayoutRoom{Catalog: p.catalog, Limits: cfg.Limits},
 		MemoryBytes: int64(cfg.share(3)), DelegateBytes: cfg.DelegateBytes, Helpers: p.helpers, Call: p.helperCalls.Call,
-		AwaitShowable: p.recorder.AwaitShowable, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Showable: p.recorder.Showable, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	p.routes = gate.New(gate.Config{Access: p.users, Now: cfg.Now, Registerer: cfg.Registerer})
 	planner := scanplan.New(snapshot.NewReader(cfg.Store, cfg.Engines.Bucket))

@@ -55,6 +55,7 @@ type Recorder struct {
 	turn, entriesTurn *turn
 	cursors           *catalog.Fresh[*storedCursor]
 	known             atomic.Pointer[storedCursor] // the last that cursors has read
+	roots             recordedRoots
 
 	stepping      *semaphore.Weighted // guards the next two
 	idleAt        catalog.Revision
@@ -97,6 +98,7 @@ func newRecorder(cfg Config) *Recorder {
 		cfg:         cfg,
 		turn:        newTurn(cfg.Catalog, cfg.Cluster, keyHints, keysPatience),
 		entriesTurn: newTurn(cfg.Catalog, cfg.Cluster, entryHints, entriesPatience),
+		roots:       recordedRoots{reading: semaphore.NewWeighted(1)},
 		stepping:    semaphore.NewWeighted(1),
 		copying:     semaphore.NewWeighted(1),
 		complaints:  rate.Sometimes{Interval: complainEvery},

@@ -77,30 +77,28 @@ func (c *committed) load(ctx context.Context) (Table, error) {
 	if c.cfg.Topics.Current().ByID(c.id) == nil {
 		return Table{}, topic.ErrNotFound
 	}
-	decoded, err := index.DecodeRoot(view.First(0))
+	root, err := c.showable(ctx, view.First(0))
 	if err != nil {
 		return Table{}, err
 	}
-	state := decoded.Iceberg
+	state := root.Iceberg
 	if state.Metadata == "" {
 		return c.loadEmpty(ctx)
 	}
 	if state.Edition < shred.Edition {
-		return c.loadUpgraded(ctx)
+		return c.loadUpgraded(ctx, root)
 	}
-	table, err := c.loadStored(ctx, state)
-	if err != nil {
-		return Table{}, err
-	}
-	return table, c.awaitShowable(ctx, decoded)
+	return c.loadStored(ctx, state)
 }
 
-// awaitShowable keeps a table from going back if the catalog is lost. Only a load just after a commit has to wait.
-func (l *Loader) awaitShowable(ctx context.Context, root *index.Root) error {
-	if l.cfg.AwaitShowable == nil {
-		return nil
+// showable keeps a table from going back if the catalog is lost. Only a load just after a commit has to wait.
+func (l *Loader) showable(ctx context.Context, root catalog.Item) (_ *index.Root, err error) {
+	if l.cfg.Showable != nil {
+		if root, err = l.cfg.Showable(ctx, root); err != nil {
+			return nil, err
+		}
 	}
-	return l.cfg.AwaitShowable(ctx, root.Revision)
+	return index.DecodeRoot(root)
 }
 
 func (c *committed) loadStored(ctx context.Context, state snapshot.State) (Table, error) {
@@ -118,7 +116,7 @@ func (c *committed) loadStored(ctx context.Context, state snapshot.State) (Table
 
 // loadUpgraded stands in for a table that an earlier release committed last. That may have left
 // a field's name on two columns, or on one which lacks values, so the answer has the names of the next commit.
-func (c *committed) loadUpgraded(ctx context.Context) (Table, error) {
+func (c *committed) loadUpgraded(ctx context.Context, root *index.Root) (Table, error) {
 	m, err := c.now(ctx, c.id)
 	if err != nil {
 		return Table{}, err
@@ -127,10 +125,7 @@ func (c *committed) loadUpgraded(ctx context.Context) (Table, error) {
 	if err != nil {
 		return Table{}, err
 	}
-	if err := c.awaitShowable(ctx, m.Root); err != nil {
-		return Table{}, err
-	}
-	next := contents{layout: grower.Layout(), base: m.Root.Iceberg}
+	next := contents{layout: grower.Layout(), base: root.Iceberg}
 	if next.layout.Version == next.base.LayoutVersion() {
 		return c.loadStored(ctx, next.base)
 	}
@@ -138,7 +133,7 @@ func (c *committed) loadUpgraded(ctx context.Context) (Table, error) {
 		return c.standIn.Table, nil
 	}
 
-	backfill, err := c.index.Backfill(ctx, m.Root, next.layout)
+	backfill, err := c.index.Backfill(ctx, root, next.layout)
 	if err != nil {
 		return Table{}, err
 	}

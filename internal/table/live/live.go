@@ -78,8 +78,8 @@ type Config struct {
 	LayoutRoom *fold.LayoutRoom
 	// Now is the cluster's time, or the zero Time while there is none. It only dates answers.
 	Now func() time.Time
-	// AwaitShowable, if set, returns once a restore would not take back a commit of some revision.
-	AwaitShowable func(context.Context, catalog.Revision) error
+	// Showable, if set, turns a table's root into the newest that a restore would not take back.
+	Showable func(context.Context, catalog.Item) (catalog.Item, error)
 
 	// MemoryBytes bounds all that the Loader holds, for its own loads and for other brokers'.
 	MemoryBytes int64
