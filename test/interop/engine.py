@@ -141,6 +141,9 @@ class DuckDB:
         """Starts a transaction, which takes its time from its first statement."""
         self.db.execute("BEGIN; SELECT 1")
 
+    def rollback(self):
+        self.db.execute("ROLLBACK")
+
     def pin(self, table):
         """Loads a table for the next scan, without reading a data file."""
         self.db.execute(f"BEGIN; DESCRIBE tarn.{table}")
@@ -162,6 +165,8 @@ class FreshDuckDB(DuckDB):
 
 
 class PyIceberg:
+    held = {}
+
     def __init__(self, url):
         scope = {}
         exec(snippets("PyIceberg", url)[0], scope)
@@ -183,6 +188,13 @@ class PyIceberg:
 
     def values(self, table, columns, where):
         return arrow_values(self.catalog.load_table(table).scan(selected_fields=columns.split(","), row_filter=where).to_arrow())
+
+    def hold(self, table):
+        self.held[table] = self.catalog.load_table(table)
+
+    def held_values(self, table, column, snapshot=None):
+        scan = self.held[table].scan(selected_fields=[column], row_filter=f"{column} IS NOT NULL", snapshot_id=snapshot and int(snapshot))
+        return arrow_values(scan.to_arrow().sort_by(column))
 
     def star(self, table, column):
         return arrow_star(self.catalog.load_table(table).scan().to_arrow(), column)
@@ -370,6 +382,9 @@ class Flink:
 
     def count(self, table):
         return {"rows": self.ask(f"SELECT count(*) FROM tarn.{table}")[0][0]}
+
+    def values(self, table, column, where):
+        return {"values": [{column: row[0]} for row in self.ask(f"SELECT {column} FROM tarn.{table} WHERE {where}")]}
 
     def lookup(self, key):
         function, query = statements(lookup_snippets("Flink", key)[1])

@@ -46,10 +46,6 @@ func TestACatalogLeaderThatLosesLargePacketsGivesUpTheLead(t *testing.T) {
 	play(t, "core/catalog-leader-that-loses-large-packets-keeps-the-lead")
 }
 
-func TestSparkCanCompareWithInfinityOnLive(t *testing.T) {
-	play(t, "tables/spark_infinity_on_live.py")
-}
-
 func TestALongAdminRequestShutsOutNobody(t *testing.T) {
 	play(t, "guards/admin_shut_out.py")
 }
@@ -72,10 +68,6 @@ func TestACrowdThatAsksForAllTopicsKeepsABrokerWithinItsMemory(t *testing.T) {
 
 func TestACrowdOfSearchesByTimeKeepsABrokerWithinItsMemory(t *testing.T) {
 	play(t, "guards/seek_crowd.py")
-}
-
-func TestATableLoadsWhenAnOutsideEtcdHasJustFilled(t *testing.T) {
-	play(t, "operator/full_etcd_table.py")
 }
 
 func TestASequencerWithoutTheCatalogIsReplacedThoughTheCatalogIsSlow(t *testing.T) {

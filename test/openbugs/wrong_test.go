@@ -14,28 +14,8 @@ func TestADenialCoversSalvagedEvents(t *testing.T) {
 	play(t, "operator/salvage_bypasses_denial.py")
 }
 
-func TestDuckDBInATransactionGetsNamesAndFilesOfOneMoment(t *testing.T) {
-	play(t, "tables/duckdb_transaction.py")
-}
-
-func TestAPlannedScanGetsNamesAndFilesOfOneMoment(t *testing.T) {
-	play(t, "tables/planned_scan_old_schema.py")
-}
-
-func TestTimeTravelFindsTheValuesOfANameThatHasMoved(t *testing.T) {
-	play(t, "tables/time_travel.py")
-}
-
-func TestPyIcebergReadsTheRightColumnInNestedCollections(t *testing.T) {
-	play(t, "tables/pyiceberg_nested_names.py")
-}
-
 func TestTheNanosecondsOfAJSONTimeAreInSomeColumn(t *testing.T) {
 	play(t, "tables/nanoseconds_in_json.py")
-}
-
-func TestTimeTravelOnAWideTableGetsItsSnapshotsSchema(t *testing.T) {
-	play(t, "tables/wide_table_time_travel.py")
 }
 
 func TestAValueThatBreaksItsJSONSchemasTypeHasAnError(t *testing.T) {

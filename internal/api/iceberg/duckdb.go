@@ -21,6 +21,8 @@ const (
 	duskMs = 253_402_300_799_000
 	// guardID is that of the snapshot which stands for all time before a table's oldest.
 	guardID = 1
+	// noSuchList is what DuckDB's error then names.
+	noSuchList = "/metadata/no-snapshot-is-that-old"
 )
 
 var duckDBAgent = regexp.MustCompile(`\bduckdb/v(\d+)\.(\d+)\.(\d+)`)
@@ -49,12 +51,34 @@ func (d duckDB) amend(answer object, metadataJSON []byte, settings map[string]st
 	// If a commit came after its transaction began, it would fetch an earlier metadata.json for
 	// the schema. It does so before it has taken the store's address from this answer.
 	m.Log = nil
+	byIDOnly := d.limitHistory(&m)
 	d.limitTimeTravel(&m)
+	m.Snapshots = slices.Concat(byIDOnly, m.Snapshots)
 	// Earlier versions apply settings only below a folder named metadata, which live's is not in.
 	if !d.atLeast(1, 5) {
 		answer["storage-credentials"] = []object{{"prefix": m.Location, "config": settings}}
 	}
 	answer["metadata"] = json.RawMessage(m.Encode())
+	return nil
+}
+
+// limitHistory keeps a plain query from the snapshots that are not whole under the current names. From 1.5 on, that
+// reads the table as of its transaction's start, by its own clock. It returns those that it has taken out of m,
+// dated before the guard, so that only their ids find them: such a query takes the snapshot's own names.
+func (d duckDB) limitHistory(m *iceberg.Metadata) (byIDOnly []iceberg.Snapshot) {
+	older := m.Snapshots[:m.CountBefore(m.Properties.WholeFrom)]
+	switch {
+	case d.atLeast(1, 5, 4):
+		for i := range older {
+			older[i].TimeMs = dawnMs - 1
+		}
+		m.Snapshots = m.Snapshots[len(older):]
+		return older
+	case d.atLeast(1, 5):
+		for i := range older {
+			older[i].ListURL = m.Location + noSuchList
+		}
+	}
 	return nil
 }
 
@@ -104,7 +128,7 @@ func unusedSchemaID(m *iceberg.Metadata) (id int, found bool) {
 func guardTimeTravel(m *iceberg.Metadata, dateMs int64, schemaID int) {
 	if !m.NoHistory {
 		// A transaction that began before the oldest snapshot comes here too, and fails on the list.
-		guard := iceberg.Snapshot{ID: guardID, ListURL: m.Location + "/metadata/no-snapshot-is-that-old", Summary: m.Snapshots[0].Summary}
+		guard := iceberg.Snapshot{ID: guardID, ListURL: m.Location + noSuchList, Summary: m.Snapshots[0].Summary}
 		m.Snapshots = slices.Insert(m.Snapshots, 0, guard)
 	}
 	m.Snapshots[0].TimeMs = dateMs

@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -55,7 +56,7 @@ func (h *handler) planScan(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, badRequest(err)
 	}
-	scan.SnapshotID = cmp.Or(scan.SnapshotID, lastLoadedSnapshot(r))
+	scan.SnapshotID = cmp.Or(scan.SnapshotID, numberIn(r, snapshotCookie))
 	if scan.SnapshotID == 0 && holdsAnother(r, t) { // another table's snapshot is not found
 		return nil, errMadeAgain
 	}
@@ -72,6 +73,11 @@ func (h *handler) planScan(r *http.Request) (any, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if scan.SnapshotID == 0 {
+		if err := checkNames(r, table.Metadata); err != nil {
+			return nil, err
+		}
 	}
 	files, err := h.Planner.Plan(r.Context(), table.Metadata, scan)
 	switch {
@@ -107,7 +113,9 @@ func parsePlanRequest(r *http.Request) (request planRequest, scan scanplan.Reque
 	}
 	// Escaping can make the filter longer in the answer than it was in the request.
 	echoed, err := json.Marshal(request.Filter)
-	if _, isJava := javaLibraryOf(r); isJava && len(echoed) > maxEchoToJava {
+	// Java's library writes infinity as a string, and cannot read that.
+	unfit := len(echoed) > maxEchoToJava || bytes.Contains(echoed, []byte(`Infinity"`))
+	if _, isJava := javaLibraryOf(r); isJava && unfit {
 		request.Filter = json.RawMessage("true")
 		echoed = request.Filter
 	}

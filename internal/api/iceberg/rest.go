@@ -258,15 +258,25 @@ func (h *handler) answerLoad(r *http.Request, t *topic.Topic, load loadFunc) (an
 	l := &loaded{body: answer}
 	l.noteIncarnation(r, t)
 	if duck := duckDBOf(r); duck != nil {
-		err = duck.amend(answer, table.Metadata, settings, !isLive(r))
-	} else if java, uses := javaLibraryOf(r); uses {
-		var toPlan int64
-		toPlan, err = java.amend(answer, table.Metadata, settings, isLive(r) && r.Header.Get(knowsPlansHeader) != "")
+		return l, duck.amend(answer, table.Metadata, settings, !isLive(r))
+	}
+	if java, uses := javaLibraryOf(r); uses {
+		metadata, err := l.limitJavasHistory(r, table.Metadata)
+		if err != nil {
+			return nil, err
+		}
+		toPlan, err := java.amend(answer, metadata, settings, isLive(r) && r.Header.Get(knowsPlansHeader) != "")
 		if toPlan != 0 {
 			l.setCookie(r, snapshotCookie, strconv.FormatInt(toPlan, 10))
 		}
+		return l, err
 	}
-	return l, err
+	if h.Planner != nil {
+		if err := l.noteNames(r, table.Metadata); err != nil {
+			return nil, err
+		}
+	}
+	return l, amendForOthers(r, answer, table.Metadata)
 }
 
 func isLive(r *http.Request) bool { return r.PathValue("namespace") == "live" }

@@ -8,6 +8,9 @@ import (
 // Iceberg finds a column by its full name: its own and those around it, with dots between.
 // Engines refuse a whole table in which two columns have the same, and most of them ignore case.
 
+// IncompleteSuffix marks a column that some rows lack.
+const IncompleteSuffix = "_incomplete"
+
 // FoldCase makes alike all names that any engine takes for one. Java, for instance, lowers
 // İ to an i with a combining dot and a final Σ to ς, and then refuses the whole table.
 func FoldCase(name string) string {

@@ -64,6 +64,9 @@ type Properties struct {
 	Incomplete string `json:"tarn.backfill.incomplete-columns,omitempty"`
 	// Withheld is Schema.Withheld as a JSON object, or empty.
 	Withheld string `json:"tarn.withheld-columns,omitempty"`
+	// Nested is Schema.NestedFileNames as a JSON object, or empty.
+	Nested string `json:"tarn.nested-file-names,omitempty"`
+	History
 }
 
 func propertiesOf(s Schema) (p Properties) {
@@ -77,7 +80,16 @@ func propertiesOf(s Schema) (p Properties) {
 	if len(s.Withheld) > 0 {
 		p.Withheld = string(mustMarshal(s.Withheld))
 	}
+	if len(s.NestedFileNames) > 0 {
+		p.Nested = string(mustMarshal(s.NestedFileNames))
+	}
 	return p
+}
+
+// NestedFileNames returns the Schema's.
+func (p Properties) NestedFileNames() (names map[int]string) {
+	_ = json.Unmarshal([]byte(p.Nested), &names) // the empty string has none
+	return names
 }
 
 // WithheldNames returns Schema.Withheld.

@@ -84,6 +84,10 @@ type Summary struct {
 	AnyHour bool `json:"tarn.any-hour,string,omitempty"`
 	// DeletedAnyHourFiles is how many of DeletedFiles are of AnyHour. They have a manifest of their own.
 	DeletedAnyHourFiles int64 `json:"tarn.deleted-any-hour-files,string,omitempty"`
+	// Backfill says that some of the files which the snapshot removed were waiting for one.
+	Backfill bool `json:"tarn.removed-incomplete-files,string,omitempty"`
+	// LayoutsBehind is by how many versions the layout of some appended file is older than the schema's.
+	LayoutsBehind int `json:"tarn.layouts-behind,string,omitempty"`
 }
 
 // Current returns the current snapshot, or nil if the table has none.
@@ -102,7 +106,8 @@ const maxSchemasBytes = 512 << 10
 // has. It does not change the slices that m had.
 //
 // Past maxSchemasBytes the oldest are forgotten too, and their snapshots take the
-// oldest that is left. That one reads the same rows, with more columns.
+// oldest that is left. That one reads the same rows, with more columns. Those
+// that are not whole under later names expire: see History.
 func (m *Metadata) SetSchema(s Schema) {
 	kept, oldestID, size := []json.RawMessage{s.JSON()}, s.ID, 0
 	keptIDs := map[int]bool{s.ID: true}
@@ -117,11 +122,14 @@ func (m *Metadata) SetSchema(s Schema) {
 		size += len(raw)
 		if size > maxSchemasBytes {
 			m.Snapshots = slices.Clone(m.Snapshots)
+			expired := 0
 			for i := range m.Snapshots {
 				if !keptIDs[m.Snapshots[i].SchemaID] {
 					m.Snapshots[i].SchemaID = oldestID
+					expired = i + 1
 				}
 			}
+			m.Snapshots = m.Snapshots[min(expired, m.CountBefore(m.Properties.WholeFrom)):]
 			break
 		}
 		kept = append(kept, raw)
@@ -131,7 +139,9 @@ func (m *Metadata) SetSchema(s Schema) {
 	slices.Reverse(kept)
 	m.Schemas = kept
 	m.SchemaID = s.ID
+	history := m.Properties.History
 	m.Properties = propertiesOf(s)
+	m.Properties.History = history
 	m.LastColumnID = max(m.LastColumnID, column.LastID(s.Columns))
 }
 

@@ -3,6 +3,7 @@ package iceberg
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -18,6 +19,28 @@ type Schema struct {
 	Withheld map[string]string
 	// Outgrown is shred.Progress's. Engines do not see it.
 	Outgrown int
+	// Filled is the version of the layout's newest shred.Gain that is done. Refilled is that of
+	// the newest shred.Refill that those have waited for. Engines see neither.
+	Filled, Refilled int
+	// NestedFileNames is shred.Layout's.
+	NestedFileNames map[int]string
+}
+
+// Named returns the columns' names by field id, but for those that are marked as incomplete.
+func (s Schema) Named() map[int]string {
+	names := map[int]string{}
+	var visit func(columns []column.Column, prefix string)
+	visit = func(columns []column.Column, prefix string) {
+		for _, c := range columns {
+			mark := strings.LastIndex(c.Name, column.IncompleteSuffix)
+			if mark < 0 || s.Withheld[prefix+c.Name[:mark]] == "" {
+				names[c.ID] = c.Name
+				visit(c.Children, prefix+c.Name+".")
+			}
+		}
+	}
+	visit(s.Columns, "")
+	return names
 }
 
 // schemaJSON is a schema or a nested type in Iceberg's JSON.

@@ -35,3 +35,23 @@ func TestANewColumnInEverySnapshotLeavesTheMetadataSmall(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotFromBeforeABackfillKeepsItsSchemaOrExpires(t *testing.T) {
+	const first, whole = 975, 978
+	m := iceberg.Metadata{Properties: iceberg.Properties{History: iceberg.History{WholeFrom: whole}}}
+	var columns []column.Column
+	for id := range 1000 {
+		columns = append(columns, column.Column{ID: column.FirstTypedID + id, Name: fmt.Sprint("field", id), Kind: column.Double})
+		if id < first {
+			continue
+		}
+		m.Snapshots = append(m.Snapshots, iceberg.Snapshot{Sequence: int64(id), SchemaID: id})
+		m.SetSchema(iceberg.Schema{ID: id, Columns: columns})
+		if s := m.Snapshots[0]; s.Sequence < whole && int64(s.SchemaID) != s.Sequence || id == whole && s.Sequence != first {
+			t.Fatalf("at schema %d the oldest snapshot is %d, with schema %d", id, s.Sequence, s.SchemaID)
+		}
+	}
+	if oldest := m.Snapshots[0].Sequence; oldest != whole {
+		t.Errorf("the oldest snapshot is %d, want %d", oldest, whole)
+	}
+}

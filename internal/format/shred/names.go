@@ -17,9 +17,6 @@ import (
 // Leaving each name on its first column is simpler, but after a change from integer to number
 // sum(price) of 5 and 5.5 is then 5. See journal/column-names.md.
 
-// incompleteSuffix marks a column that some rows lack.
-const incompleteSuffix = "_incomplete"
-
 // A Claim tells which column is to have the name of a field that has several, or whose column
 // has another name in the files. See claim.go.
 type Claim struct {
@@ -126,6 +123,42 @@ func (l Layout) Shown(n Naming) ([]column.Column, []Absence) {
 	return shown, v.away
 }
 
+// NestedFileNames is for an engine that goes by the files' names within a list or map that lies directly in another.
+// It returns that name for each such column that is shown under a different one. The name is empty if it must not be
+// used, because it is that of a field whose values the column may lack.
+func (l Layout) NestedFileNames(shown []column.Column) map[int]string {
+	var names map[int]string
+	var visit func(parent column.Column, stored []column.Column, nested bool)
+	visit = func(parent column.Column, stored []column.Column, nested bool) {
+		for _, c := range parent.Children {
+			if !nested && !c.Nested() {
+				continue
+			}
+			file := stored[slices.IndexFunc(stored, func(s column.Column) bool { return s.ID == c.ID })]
+			if nested && file.Name != c.Name {
+				if names == nil {
+					names = map[int]string{}
+				}
+				names[c.ID] = ""
+				if l.holdsClaim(c) && !l.isClaimed(parent.ID, file.Name) {
+					names[c.ID] = file.Name
+				}
+			}
+			visit(c, file.Children, nested || parent.Kind != column.Struct && c.Kind != column.Struct)
+		}
+	}
+	visit(column.Column{Kind: column.Struct, Children: shown}, l.Typed, false)
+	return names
+}
+
+func (l Layout) holdsClaim(shown column.Column) bool {
+	return slices.ContainsFunc(l.Claims, func(c Claim) bool { return c.Column == shown.ID && c.Name == shown.Name })
+}
+
+func (l Layout) isClaimed(parentID int, name string) bool {
+	return slices.ContainsFunc(l.Claims, func(c Claim) bool { return c.Parent == parentID && c.Name == name })
+}
+
 // A view holds the state of one Shown.
 type view struct {
 	keeps            bool
@@ -176,7 +209,7 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 			c.Name = v.makeUp(path, c.Name+"_"+string(c.Kind))
 		case v.flaw(c.ID) != "":
 			v.away = append(v.away, Absence{dotted(path, c.Name), v.flaw(c.ID)})
-			c.Name = v.makeUp(path, c.Name+incompleteSuffix)
+			c.Name = v.makeUp(path, c.Name+column.IncompleteSuffix)
 		}
 		if parentID == 0 {
 			c.Name = SafeName(c.Name, c.ID)
@@ -208,7 +241,7 @@ func (v *view) grant(c Claim, names map[int]string, path string) (holder int) {
 		return c.Column
 	}
 	if c.Column != 0 {
-		names[c.Column] = v.makeUp(path, c.Name+incompleteSuffix)
+		names[c.Column] = v.makeUp(path, c.Name+column.IncompleteSuffix)
 	}
 	if v.keeps && flaw == reasonBackfill && v.pending[c.Column] == c.Since && v.flaw(c.Was) == "" {
 		names[c.Was] = c.Name

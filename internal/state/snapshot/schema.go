@@ -78,6 +78,15 @@ func (s State) schema(layout shred.Layout, backfill iceberg.Backfill, added []ic
 
 	typed, away := layout.Shown(naming)
 	schema := iceberg.Schema{ID: id, Columns: column.Shown(append(layout.Own(), typed...), rawTimestamps), Backfill: backfill, Outgrown: progress.Outgrown}
+	schema.NestedFileNames = layout.NestedFileNames(typed)
+	if done := len(layout.Gains) - naming.Pending; done > 0 {
+		schema.Filled = layout.Gains[done-1].Version
+	}
+	for _, refill := range layout.Refills {
+		if refill.Version <= schema.Filled && !refill.KeepsNames {
+			schema.Refilled = refill.Version
+		}
+	}
 	for _, a := range away {
 		if schema.Withheld == nil {
 			schema.Withheld = map[string]string{}

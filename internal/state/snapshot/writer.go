@@ -80,6 +80,10 @@ type Change struct {
 	Dropped int64 // rows of Remove that Add does not have
 	Damaged bool  // the files of Remove are lost or damaged, so nothing need keep them
 
+	// These are iceberg.Summary's.
+	Backfill      bool
+	LayoutsBehind int
+
 	// Ranges are the table's after the change, if it then has holes.
 	Ranges iceberg.Ranges
 	// Fileless asks for a snapshot though no file changes, as when offsets which are
@@ -122,10 +126,13 @@ func (w *Writer) Commit(ctx context.Context, prev State, schema iceberg.Schema, 
 	if prev.Metadata != "" && d.metadata.UpdatedMs > base.metadata.UpdatedMs {
 		d.metadata.Log = append(d.metadata.Log, iceberg.LogEntry{URL: w.reader.Bucket.URL(prev.Metadata), TimeMs: base.metadata.UpdatedMs})
 	}
+	d.markHistory(prev)
 	d.expire()
 	if len(d.metadata.Schemas) != 1 || d.metadata.SchemaID != schema.ID || prev.Backfill != schema.Backfill {
 		d.metadata.SetSchema(schema)
+		d.expire() // since that may have dropped the oldest snapshots
 	}
+	d.forgetHistory()
 	if err := d.upload(ctx); err != nil {
 		return State{}, err
 	}

@@ -76,6 +76,9 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 		if i < 0 {
 			return nil, fmt.Errorf("%w: %d", ErrNoSnapshot, r.SnapshotID)
 		}
+		if !r.UseSnapshotSchema && i < metadata.CountBefore(metadata.Properties.WholeFrom) {
+			return nil, fmt.Errorf("%w under its present names: %d is from before a backfill", ErrNoSnapshot, r.SnapshotID)
+		}
 		s = &metadata.Snapshots[i]
 	}
 	if s == nil {

@@ -1,0 +1,108 @@
+package iceberg
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+)
+
+// What the engines make of these answers is tested in test/interop.
+func TestNoClientIsOfferedASnapshotThatItWouldReadUnderLaterNames(t *testing.T) {
+	m := iceberg.Metadata{UUID: "u", SchemaID: 3, Schemas: []json.RawMessage{[]byte(`{"schema-id":3}`)}}
+	for i := range int64(4) {
+		m.Snapshots = append(m.Snapshots, iceberg.Snapshot{ID: 11 + i, Sequence: 1 + i, TimeMs: 1000 + i, SchemaID: 3})
+	}
+	m.Properties.History = iceberg.History{WholeFrom: 3, AppendsFrom: 2}
+	stored := m.Encode()
+	expect := func(answer object, err error, want string) {
+		t.Helper()
+		text, _ := answer["metadata"].(json.RawMessage)
+		got, _ := iceberg.DecodeMetadata(text)
+		var words []string
+		for _, s := range got.Snapshots {
+			word := fmt.Sprint(s.Sequence)
+			switch {
+			case s.ID == guardID:
+				word = "guard"
+			case s.SchemaID == noSuchSchema:
+				word += "(no schema)"
+			case s.ListURL == noSuchList:
+				word += "(no list)"
+			}
+			words = append(words, word)
+		}
+		if offered := strings.Join(words, " "); offered != want || err != nil {
+			t.Errorf("the snapshots are %s, %v; want %s", offered, err, want)
+		}
+	}
+
+	answer := object{}
+	expect(answer, amendForOthers(httptest.NewRequest("GET", "/", nil), answer, stored), "3 4")
+	expect(answer, duckDB{1, 4, 4}.amend(answer, stored, nil, true), "1 2 3 4")
+	expect(answer, duckDB{1, 5, 2}.amend(answer, stored, nil, true), "guard 1(no list) 2(no list) 3 4")
+	expect(answer, duckDB{1, 5, 5}.amend(answer, stored, nil, true), "1 2 guard 3 4")
+
+	java := func(r *http.Request, want string) *loaded {
+		t.Helper()
+		l := &loaded{body: object{}}
+		_, err := l.limitJavasHistory(r, stored)
+		expect(l.body, err, want)
+		return l
+	}
+	const all, later = "1(no schema) 2(no schema) 3 4", "2(no schema) 3 4"
+	load, refresh := httptest.NewRequest("GET", "/?snapshots=all", nil), httptest.NewRequest("GET", "/", nil)
+	java(refresh, all)
+	refresh.AddCookie(java(load, later).cookies[0])
+	java(refresh, later)
+	load.Header.Set(oldAppendsHeader, "true")
+	java(load, all)
+}
+
+func TestAClientGetsNoPlanOnceAColumnThatItHoldsHasLostItsName(t *testing.T) {
+	table := func(names string) []byte {
+		schema := iceberg.Schema{Columns: []column.Column{{ID: column.ExtraID, Name: "_kafka_extra", Kind: column.String}}, Withheld: map[string]string{}}
+		for i, name := range strings.Fields(names) {
+			schema.Columns = append(schema.Columns, column.Column{ID: column.FirstTypedID + i, Name: name, Kind: column.Long})
+			if field, isAway := strings.CutSuffix(name, column.IncompleteSuffix); isAway {
+				schema.Withheld[field] = "a backfill"
+			}
+		}
+		m := iceberg.Metadata{UUID: "u"}
+		m.SetSchema(schema)
+		return m.Encode()
+	}
+	for _, c := range []struct {
+		loads []string
+		now   string
+		sound bool
+	}{
+		{nil, "price_int price", true},
+		{[]string{"price"}, "price tip", true},
+		{[]string{"price tip_incomplete"}, "price tip", true},
+		{[]string{"price"}, "price_int price_incomplete", false},
+		{[]string{"price"}, "price_int price", false},
+		{[]string{"price", "price_int price"}, "price_int price", false}, // it may still hold the first
+		{[]string{"price", "price tip"}, "price tip_int tip", false},
+	} {
+		r := httptest.NewRequest("GET", "/", nil)
+		for _, names := range c.loads {
+			var l loaded
+			if err := l.noteNames(r, table(names)); err != nil {
+				t.Fatal(err)
+			}
+			for _, cookie := range l.cookies {
+				r.Header.Del("Cookie")
+				r.AddCookie(cookie)
+			}
+		}
+		if err := checkNames(r, table(c.now)); (err == nil) != c.sound {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

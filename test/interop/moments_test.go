@@ -1,0 +1,113 @@
+package interop
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sr"
+
+	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
+)
+
+// price goes from int to double, both at the top and in a map of lists.
+func TestEnginesGetNamesAndFilesOfOneMomentOrAnError(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Compactors: 1, StoreProfile: "none"})
+	registry, err := sr.NewClient(sr.URLs(c.Info().Registry))
+	harness.Must(t, err)
+	client, rows := c.Client(), int64(0)
+	commit := func(kind, price string) (snapshot string) {
+		id, err := registry.RegisterSchema(t.Context(), "orders-value", sr.Schema{Schema: strings.ReplaceAll(`{"type":"record","name":"R","fields":[
+			{"name":"price","type":"KIND"},{"name":"items","type":{"type":"map","values":{"type":"array","items":
+			{"type":"record","name":"I","fields":[{"name":"price","type":"KIND"}]}}}}]}`, "KIND", kind)}, -1, -1)
+		harness.Must(t, err)
+		value := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(id)), price+"\x02\x02k\x02"+price+"\x00\x00"...)
+		harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: value}).FirstErr())
+		rows++
+		harness.Eventually(t, func() error {
+			table, err := c.Tables().Load(t.Context(), "tables.orders")
+			if err != nil {
+				return err
+			}
+			_, pending := table.Metadata.Properties.Pending()
+			current := table.Metadata.Current()
+			if current == nil || current.Summary.Rows < rows || pending > 0 {
+				return fmt.Errorf("the table is at %+v, with %d rows to backfill", current, pending)
+			}
+			snapshot = fmt.Sprint(current.ID)
+			return nil
+		})
+		return snapshot
+	}
+	right := func(e *engine, want, method string, args ...string) {
+		t.Helper()
+		if got := fmt.Sprint(e.do(method, args...).Values); got != want {
+			t.Errorf("%s: %s %v gives %s, want %s", e.name, method, args, got, want)
+		}
+	}
+	refused := func(e *engine, why, method string, args ...string) {
+		t.Helper()
+		if got, err := e.try(method, args...); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("%s: %s %v gives %v, %v; want an error with %q", e.name, method, args, got.Values, err, why)
+		}
+	}
+
+	c.CreateTopic("orders", 1)
+	first := commit("int", "\x0a")
+	duck, planned, spark := startEngine(t, c, "DuckDB"), startEngine(t, c, "PyIcebergPlanned"), startEngine(t, c, "Spark")
+	awaitStream := func() {
+		harness.Eventually(t, func() error {
+			if got := spark.do("streamed").Rows; got != rows {
+				return fmt.Errorf("the stream has given %d rows of %d", got, rows)
+			}
+			return nil
+		})
+	}
+	duck.do("begin")
+	planned.do("hold", "tables.orders")
+	planned.do("hold", "live.orders")
+	spark.do("follow")
+	awaitStream()
+
+	second := commit("double", "\x00\x00\x00\x00\x00\x00\x16\x40")
+	awaitStream() // one that is running goes on
+	const both, all = "[map[price:5] map[price:5.5]]", "true ORDER BY _kafka_offset"
+
+	refused(duck, "no-snapshot-is-that-old", "values", "tables.orders", "price", all)
+	duck.do("rollback")
+	right(duck, both, "values", "tables.orders", "price", all)
+	right(duck, "[map[price:5]]", "values", "tables.orders AT (VERSION => "+first+")", "price", all)
+
+	refused(planned, "open the catalog anew", "held_values", "tables.orders", "price")
+	refused(planned, "open the catalog anew", "held_values", "live.orders", "price")
+	refused(planned, "before a backfill", "held_values", "tables.orders", "price", first)
+
+	python := startEngine(t, c, "PyIceberg")
+	python.do("hold", "tables.orders")
+	refused(python, "Snapshot not found", "held_values", "tables.orders", "price", first)
+	right(python, both, "held_values", "tables.orders", "price", second)
+	for _, table := range []string{"tables.orders", "live.orders"} {
+		right(python, "[map[items:map[k:[map[price_double:5]]]]]", "values", table, "items", "price < 5.2")
+		right(python, "[map[items:map[k:[map[price_double:5.5]]]]]", "values", table, "items", "price > 5.2")
+	}
+
+	flink := startEngine(t, c, "Flink")
+	at := func(snapshot string) string {
+		return "committed.orders /*+ OPTIONS('snapshot-id' = '" + snapshot + "') */"
+	}
+	refused(flink, "Cannot find snapshot", "values", at(first), "price", "true")
+	right(flink, "[map[price:5]]", "values", at(second), "price", "_kafka_offset = 0")
+	// This one is from during the backfill, unless that took only one commit.
+	oldest := spark.do("values", "tables.orders.snapshots", "string(snapshot_id) AS id", "true ORDER BY committed_at").Values[0]["id"]
+	if got, err := flink.try("values", at(fmt.Sprint(oldest)), "price", "_kafka_offset = 0"); err == nil && fmt.Sprint(got.Values) != "[map[price:5]]" {
+		t.Errorf("Flink finds %v in the oldest snapshot on offer", got.Values)
+	}
+
+	// Java's library cannot read this filter as it has written it, so a plan must not repeat it.
+	right(spark, both, "values", "live.orders", "price", "price < double('Infinity') ORDER BY _kafka_offset")
+}
