@@ -6,7 +6,6 @@ package client
 // So everything here starts from what the old cluster has, and asks where that is on Tarn.
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -61,12 +60,12 @@ func (c *comparison) add(lines *[]string, format string, args []any) {
 
 // Compare prints what the old cluster has and this one lacks, and fails unless that is nothing. It only reads the old cluster.
 func (b Brokers) Compare(ctx context.Context, out io.Writer, move Move) error {
-	tarn, err := b.connect(ctx)
+	tarn, err := b.connect(ctx, kgo.MetadataMinAge(leaderPause))
 	if err != nil {
 		return err
 	}
 	defer tarn.Close()
-	old, err := kgo.NewClient(append(slices.Clip(move.Old), kgo.ClientID("tarn"))...)
+	old, err := kgo.NewClient(append(slices.Clip(move.Old), kgo.ClientID("tarn"), kgo.MetadataMinAge(leaderPause))...)
 	if err != nil {
 		return err
 	}
@@ -82,11 +81,36 @@ func (b Brokers) Compare(ctx context.Context, out io.Writer, move Move) error {
 	if err != nil {
 		return err
 	}
-	c.compareSettings()
-	if err := errors.Join(c.compareTopics(ctx), c.compareGroups(ctx)); err != nil {
-		return err
+	// The command is run again and again until it passes, so it reads everything only once nothing else differs.
+	for _, step := range []func(context.Context) error{c.compareOutlines, c.compareEvents, c.compareWithSurvey} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+		if len(c.differences) > 0 {
+			break
+		}
 	}
 	return c.report(out)
+}
+
+// compareOutlines finds the differences that take little reading.
+func (c *comparison) compareOutlines(ctx context.Context) error {
+	c.compareSettings()
+	return errors.Join(c.compareTopics(ctx), c.compareGroups(ctx))
+}
+
+// compareWithSurvey finds producers and consumers that have used the old cluster while its events were read.
+func (c *comparison) compareWithSurvey(ctx context.Context) error {
+	now, err := survey(ctx, c.old.client, c.isCopied)
+	if err != nil {
+		return fmt.Errorf("the old cluster: %w", err)
+	}
+	for _, p := range now.places() {
+		if !c.old.has(p) || now.end(p) != c.old.end(p) {
+			c.differ("%v has changed on the old cluster during the comparison; stop its producers", p)
+		}
+	}
+	return c.compareGroups(ctx)
 }
 
 func (c *comparison) isCopied(topic string) bool {
@@ -103,7 +127,7 @@ func (c *comparison) isCopied(topic string) bool {
 func (c *comparison) report(out io.Writer) error {
 	slices.Sort(c.notes)
 	slices.Sort(c.differences)
-	for _, line := range slices.Concat(c.notes, c.differences) {
+	for _, line := range slices.Concat(slices.Compact(c.notes), c.differences) {
 		fmt.Fprintln(out, line)
 	}
 	if len(c.differences) > 0 {
@@ -119,23 +143,22 @@ func (c *comparison) progressTopic() string { return "mm2-offsets." + c.Alias + 
 // readProgress returns the old cluster's offset, for each partition, up to which Tarn has acknowledged every event.
 func (c *comparison) readProgress(ctx context.Context) (map[place]int64, error) {
 	lastCopied := map[place]int64{}
-	visit := func(event *kgo.Record) bool {
+	visit := func(event *kgo.Record) {
 		var connector string
 		var source struct {
 			Topic     string
 			Partition int32
 		}
 		if json.Unmarshal(event.Key, &[]any{&connector, &source}) != nil || connector != "MirrorSourceConnector" {
-			return true
+			return
 		}
 		p := place{source.Topic, source.Partition}
 		var reached struct{ Offset *int64 }
 		if json.Unmarshal(event.Value, &reached) != nil || reached.Offset == nil {
 			delete(lastCopied, p) // its progress was reset
-			return true
+			return
 		}
 		lastCopied[p] = *reached.Offset
-		return true
 	}
 	for partition := range c.tarn.topics[c.progressTopic()].Partitions {
 		if err := c.tarn.scan(ctx, place{c.progressTopic(), partition}, 0, visit); err != nil {
@@ -165,13 +188,9 @@ func (c *comparison) compareTopics(ctx context.Context) error {
 		case len(copied.Partitions) != len(topic.Partitions):
 			c.differ("topic %s has %d partitions, and %d on Tarn", name, len(topic.Partitions), len(copied.Partitions))
 		default:
-			due, err := c.old.unexpired(ctx, name)
-			if err != nil {
-				return errors.Join(all.Wait(), err)
-			}
 			for partition := range topic.Partitions {
 				all.Go(func() error {
-					return c.comparePartition(ctx, place{name, partition}, due[partition].Offset, lastCopied)
+					return c.comparePartition(ctx, place{name, partition}, lastCopied)
 				})
 			}
 		}
@@ -179,8 +198,8 @@ func (c *comparison) compareTopics(ctx context.Context) error {
 	return all.Wait()
 }
 
-// comparePartition looks at both ends of a partition, whose events from the offset due on must be on Tarn.
-func (c *comparison) comparePartition(ctx context.Context, p place, due int64, lastCopied map[place]int64) error {
+// comparePartition looks at both ends of a partition.
+func (c *comparison) comparePartition(ctx context.Context, p place, lastCopied map[place]int64) error {
 	last, found := lastCopied[p]
 	if !found {
 		last = -1
@@ -198,40 +217,20 @@ func (c *comparison) comparePartition(ctx context.Context, p place, due int64, l
 	}
 
 	// MirrorMaker's progress outlives a topic that is deleted on either side, so look at the last event too.
+	oldest, oldestErr := c.old.oldestUnexpired(ctx, p)
 	original, err := c.old.first(ctx, p, last)
-	if original == nil || last < due {
-		return err // it has expired
+	if oldest == nil || original == nil {
+		return errors.Join(oldestErr, err) // it has expired
 	}
 	copied, err := c.tarn.first(ctx, p, c.tarn.end(p)-1)
-	if !sameEvent(copied, original) {
+	if copied == nil || !isCopy(copied, original) {
 		c.differ("%v does not end with the same event on Tarn", p)
 		return err
 	}
-	return c.compareStart(ctx, p, due)
-}
-
-func sameEvent(a, b *kgo.Record) bool {
-	return a != nil && b != nil && bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value)
-}
-
-// compareStart finds events that were copied, and that Tarn has since removed.
-func (c *comparison) compareStart(ctx context.Context, p place, due int64) error {
-	original, oldErr := c.old.first(ctx, p, due)
-	copied, err := c.tarn.first(ctx, p, 0)
-	if original == nil || copied == nil {
-		return errors.Join(oldErr, err)
+	if c.old.hasPolicy(p.topic, "compact") {
+		return nil // only all its events tell whether Tarn needs the oldest
 	}
-	// This spares counting the events of a large topic that has transactions.
-	isSame := sameEvent(copied, original) && copied.Timestamp.Equal(original.Timestamp)
-	isOlder := original.Offset > 0 && copied.Timestamp.Before(original.Timestamp)
-	if isSame && c.tarn.start(p) == 0 || isOlder {
-		return nil
-	}
-	lacks, err := c.old.hasMore(ctx, p, due, c.tarn.end(p)-c.tarn.start(p))
-	if lacks {
-		c.differ("%v lacks its oldest events on Tarn, where they have expired or were deleted; copy it again", p)
-	}
-	return err
+	return c.compareOldest(ctx, p, 1)
 }
 
 // compareSettings finds the topics that would lose events sooner on Tarn. MirrorMaker makes one with defaults if a setting is refused.
@@ -241,7 +240,11 @@ func (c *comparison) compareSettings() {
 		if !found {
 			continue
 		}
-		for _, key := range []string{"cleanup.policy", "retention.ms", "retention.bytes"} {
+		keys := []string{"cleanup.policy", "retention.ms", "retention.bytes"}
+		if c.tarn.hasPolicy(topic, "compact") {
+			keys = append(keys, "min.compaction.lag.ms", "delete.retention.ms")
+		}
+		for _, key := range keys {
 			if keepsLess(key, copied[key], old[key]) {
 				c.differ("topic %s has %s=%s, and %s on Tarn", topic, key, old[key], copied[key])
 			}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
 )
@@ -20,17 +22,27 @@ func (c *comparison) compareGroups(ctx context.Context) error {
 		return fmt.Errorf("the old cluster's groups: %w", err)
 	}
 	c.groups = len(groups)
-	if c.mayMissGroups(ctx) {
+	if c.old.mayMissGroups(ctx) {
 		c.differ("this user needs Describe on the old cluster, which otherwise leaves groups out of its list")
+	}
+	// MirrorMaker leaves on Tarn the offsets of a group that the old cluster has deleted.
+	onTarn, err := c.tarn.admin.ListGroups(ctx)
+	if err != nil {
+		return fmt.Errorf("the groups on Tarn: %w", err)
+	}
+	if c.tarn.mayMissGroups(ctx) {
+		c.differ("this user needs Describe on Tarn's cluster, which otherwise leaves groups out of its list")
 	}
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(comparedAtOnce)
-	for name, group := range groups {
+	names := slices.Concat(groups.Groups(), onTarn.Groups())
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		if strings.HasPrefix(name, consoleGroups) || c.ignores(name) {
 			continue
 		}
 		// A broker before Kafka 2.6 tells no state.
-		if group.State != "" && group.State != "Empty" && group.State != "Dead" {
+		if state := groups[name].State; state != "" && state != "Empty" && state != "Dead" {
 			c.differ("group %s still has members on the old cluster", name)
 			continue
 		}
@@ -44,19 +56,36 @@ func (c *comparison) compareGroups(ctx context.Context) error {
 	return all.Wait()
 }
 
-// mayMissGroups reports whether the old cluster says that this user may not describe it. Before Kafka 2.8 it cannot be asked.
-func (c *comparison) mayMissGroups(ctx context.Context) bool {
+// mayMissGroups reports whether the cluster says that this user may not describe it. Before Kafka 2.8 it cannot be asked.
+func (s *side) mayMissGroups(ctx context.Context) bool {
 	req := kmsg.NewPtrDescribeClusterRequest()
 	req.IncludeClusterAuthorizedOperations = true
-	resp, err := req.RequestWith(ctx, c.old.client)
+	resp, err := req.RequestWith(ctx, s.client)
 	return err == nil && resp.ClusterAuthorizedOperations&(1<<kmsg.ACLOperationDescribe) == 0
 }
 
+// committed returns a group's offsets. One that does not exist has none.
+func (s *side) committed(ctx context.Context, group string) (kadm.OffsetResponses, error) {
+	offsets, err := s.admin.FetchOffsets(ctx, group)
+	if errors.Is(err, kerr.GroupIDNotFound) {
+		return nil, nil
+	}
+	return offsets, errors.Join(err, offsets.Error())
+}
+
 func (c *comparison) compareGroup(ctx context.Context, group string) error {
-	had, hadErr := c.old.admin.FetchOffsets(ctx, group)
-	has, hasErr := c.tarn.admin.FetchOffsets(ctx, group)
-	if err := errors.Join(hadErr, hasErr, had.Error(), has.Error()); err != nil {
+	had, hadErr := c.old.committed(ctx, group)
+	has, hasErr := c.tarn.committed(ctx, group)
+	if err := errors.Join(hadErr, hasErr); err != nil {
 		return err
+	}
+	for _, copied := range has.Sorted() {
+		p := place{copied.Topic, copied.Partition}
+		old, found := had.Lookup(p.topic, p.partition)
+		onlyOnTarn := !found || old.At < 0
+		if onlyOnTarn && c.old.has(p) && copied.At > c.tarn.start(p) {
+			c.differ("group %s has an offset only on Tarn in %v, and would skip events; delete it there, or --ignore the group", group, p)
+		}
 	}
 	var added kadm.Offsets
 	for _, old := range had.Sorted() {
@@ -95,17 +124,28 @@ func (c *comparison) comparePosition(ctx context.Context, group string, p place,
 	if unread != nil {
 		mostLeft = c.old.end(p) - unread.Offset
 	}
+	left := c.tarn.end(p) - max(at, c.tarn.start(p))
+	// From Tarn's log start the group gets every event, and compareEvents tells whether those are all.
+	if at > c.tarn.start(p) {
+		skipped, count, err := c.firstMissing(ctx, c.old.read(p, oldAt), c.tarn.read(p, at))
+		if err != nil {
+			return err
+		}
+		// Even an event that compaction may remove has had an offset on Tarn.
+		if skipped != nil || count > left {
+			c.differ("group %s is further on Tarn in %v, and would skip events", group, p)
+			return nil
+		}
+		if !c.old.hasPolicy(p.topic, "compact") {
+			mostLeft = count
+		}
+	}
 	tell := c.differ
 	if c.AcceptRepeats {
 		tell = c.note
 	}
-	left := c.tarn.end(p) - max(at, c.tarn.start(p))
-	skips, err := c.old.hasMore(ctx, p, oldAt, left)
-	switch {
-	case left > mostLeft:
+	if left > mostLeft {
 		tell("group %s would read at least %d events of %v again; --accept-repeats allows that", group, left-mostLeft, p)
-	case skips:
-		c.differ("group %s is further on Tarn in %v, and would skip events", group, p)
 	}
-	return err
+	return nil
 }

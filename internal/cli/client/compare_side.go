@@ -15,9 +15,17 @@ import (
 )
 
 const (
-	// scanBytes is small, since most scans want one event. A larger batch comes whole.
-	scanBytes  = 64 << 10
-	scanWaitMs = 5000
+	// A cursor's fetches start small, since many want one event, and then double. A larger batch comes whole.
+	firstScanBytes = 64 << 10
+	maxScanBytes   = 1 << 20
+	scanWaitMs     = 5000
+
+	// A fetch that fails is tried again so often, and for so long.
+	leaderPause    = 250 * time.Millisecond
+	leaderPatience = 30 * time.Second
+
+	// earliestTimestamp asks ListOffsets for the log start.
+	earliestTimestamp = -2
 )
 
 // A place is a partition of a topic.
@@ -67,62 +75,124 @@ func (s *side) has(p place) bool {
 func (s *side) start(p place) int64 { return s.starts[p.topic][p.partition].Offset }
 func (s *side) end(p place) int64   { return s.ends[p.topic][p.partition].Offset }
 
-// scan visits a partition's events from an offset to its end, or until visit returns false.
-// Offsets alone cannot tell what is there: compaction, transactions' markers and aborted events leave gaps.
-func (s *side) scan(ctx context.Context, p place, from int64, visit func(*kgo.Record) bool) error {
-	for from = max(from, s.start(p)); from < s.end(p); {
-		events, next, err := s.fetch(ctx, p, from)
-		if err != nil {
-			return fmt.Errorf("reading %v: %w", p, err)
+func (s *side) places() (all []place) {
+	for name, topic := range s.topics {
+		for partition := range topic.Partitions {
+			all = append(all, place{name, partition})
 		}
-		if next <= from {
-			return fmt.Errorf("%v gives nothing at offset %d; a transaction may still be open there", p, from)
-		}
-		for _, event := range events {
-			if !visit(event) {
-				return nil
-			}
-		}
-		from = next
 	}
-	return nil
+	return all
+}
+
+func (s *side) hasPolicy(topic, policy string) bool {
+	return strings.Contains(s.settings[topic]["cleanup.policy"], policy)
+}
+
+// number returns a topic's setting, or -1 if it has none.
+func (s *side) number(topic, setting string) int64 {
+	n, err := strconv.ParseInt(s.settings[topic][setting], 10, 64)
+	if err != nil {
+		return -1
+	}
+	return n
+}
+
+// A cursor reads a partition's committed events in order.
+// Offsets alone cannot tell what is there: compaction, transactions' markers and aborted events leave gaps.
+type cursor struct {
+	side       *side
+	place      place
+	leader     int32
+	from, end  int64 // the offsets that are yet to be fetched
+	fetchBytes int32
+	fetched    []*kgo.Record
+}
+
+// read returns a cursor from an offset to where the survey found the partition's end.
+func (s *side) read(p place, from int64) cursor {
+	leader := s.topics[p.topic].Partitions[p.partition].Leader
+	return cursor{side: s, place: p, leader: leader, from: max(from, s.start(p)), end: s.end(p), fetchBytes: firstScanBytes}
+}
+
+// next returns nil at the end.
+func (c *cursor) next(ctx context.Context) (*kgo.Record, error) {
+	for len(c.fetched) == 0 && c.from < c.end {
+		events, next, err := c.fetch(ctx)
+		if errors.Is(err, kerr.OffsetOutOfRange) {
+			next, err = c.side.offsetAt(ctx, c.place, earliestTimestamp) // retention has moved on since the survey
+		}
+		if err != nil {
+			return nil, fmt.Errorf("reading %v: %w", c.place, err)
+		}
+		if next <= c.from {
+			return nil, fmt.Errorf("%v gives nothing at offset %d; a transaction may still be open there", c.place, c.from)
+		}
+		c.fetched = events
+		c.from = next
+		c.fetchBytes = min(2*c.fetchBytes, maxScanBytes)
+	}
+	if len(c.fetched) == 0 || c.fetched[0].Offset >= c.end {
+		return nil, nil
+	}
+	event := c.fetched[0]
+	c.fetched = c.fetched[1:]
+	return event, nil
+}
+
+// scan visits a partition's events from an offset to its end.
+func (s *side) scan(ctx context.Context, p place, from int64, visit func(*kgo.Record)) error {
+	events := s.read(p, from)
+	for {
+		event, err := events.next(ctx)
+		if event == nil {
+			return err
+		}
+		visit(event)
+	}
 }
 
 // first returns the first event at or after an offset, or nil.
-func (s *side) first(ctx context.Context, p place, from int64) (found *kgo.Record, err error) {
-	err = s.scan(ctx, p, from, func(event *kgo.Record) bool {
-		found = event
-		return false
-	})
-	return found, err
-}
-
-// hasMore reports whether a partition has over so many events from an offset on. It reads them only if the offsets cannot tell.
-func (s *side) hasMore(ctx context.Context, p place, from, count int64) (bool, error) {
-	if s.end(p)-max(from, s.start(p)) <= count {
-		return false, nil
-	}
-	err := s.scan(ctx, p, from, func(*kgo.Record) bool {
-		count--
-		return count >= 0
-	})
-	return count < 0, err
+func (s *side) first(ctx context.Context, p place, from int64) (*kgo.Record, error) {
+	events := s.read(p, from)
+	return events.next(ctx)
 }
 
 // fetch returns some committed events, and the offset to go on from. A consumer would not tell that offset.
-func (s *side) fetch(ctx context.Context, p place, from int64) ([]*kgo.Record, int64, error) {
+// It follows a leader that moves, since reading a whole cluster takes long enough for that.
+func (c *cursor) fetch(ctx context.Context) ([]*kgo.Record, int64, error) {
+	giveUp := time.Now().Add(leaderPatience)
+	for {
+		events, next, err := c.fetchFromLeader(ctx)
+		refusal, isRefused := errors.AsType[*kerr.Error](err)
+		if err == nil || isRefused && !refusal.Retriable || time.Now().After(giveUp) {
+			return events, next, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, 0, err
+		case <-time.After(leaderPause):
+		}
+		topics, err := c.side.admin.ListTopics(ctx, c.place.topic)
+		if partition, found := topics[c.place.topic].Partitions[c.place.partition]; err == nil && found {
+			c.leader = partition.Leader
+		}
+	}
+}
+
+func (c *cursor) fetchFromLeader(ctx context.Context) ([]*kgo.Record, int64, error) {
+	s, p, from := c.side, c.place, c.from
 	topic := s.topics[p.topic]
 	partition := kmsg.NewFetchRequestTopicPartition()
 	partition.Partition = p.partition
 	partition.FetchOffset = from
-	partition.PartitionMaxBytes = scanBytes
+	partition.PartitionMaxBytes = c.fetchBytes
 
 	req := kmsg.NewPtrFetchRequest()
 	req.IsolationLevel = 1 // read committed
 	req.MinBytes = 1
 	req.MaxWaitMillis = scanWaitMs
 	req.Topics = []kmsg.FetchRequestTopic{{Topic: p.topic, TopicID: topic.ID, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
-	reply, err := s.client.Broker(int(topic.Partitions[p.partition].Leader)).RetriableRequest(ctx, req)
+	reply, err := s.client.Broker(int(c.leader)).Request(ctx, req)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -135,15 +205,40 @@ func (s *side) fetch(ctx context.Context, p place, from int64) ([]*kgo.Record, i
 	return fetched.Records, next, fetched.Err
 }
 
-// unexpired returns where a topic's partitions would start if its retention were exact. Kafka keeps events until their whole segment has expired.
-func (s *side) unexpired(ctx context.Context, topic string) (map[int32]kadm.ListedOffset, error) {
-	retentionMs, err := strconv.ParseInt(s.settings[topic]["retention.ms"], 10, 64)
-	expires := err == nil && retentionMs >= 0 && strings.Contains(s.settings[topic]["cleanup.policy"], "delete")
-	if !expires {
-		return s.starts[topic], nil
+// oldestUnexpired returns the event that a partition would start with if its retention were exact, or nil.
+// Kafka keeps events until their whole segment has expired.
+func (s *side) oldestUnexpired(ctx context.Context, p place) (*kgo.Record, error) {
+	var since int64 = earliestTimestamp
+	if retentionMs := s.number(p.topic, "retention.ms"); retentionMs >= 0 && s.hasPolicy(p.topic, "delete") {
+		since = max(0, time.Now().UnixMilli()-retentionMs)
 	}
-	found, err := s.admin.ListOffsetsAfterMilli(ctx, max(0, time.Now().UnixMilli()-retentionMs), topic)
-	return found[topic], errors.Join(err, found.Error())
+	offset, err := s.offsetAt(ctx, p, since)
+	if err != nil {
+		return nil, fmt.Errorf("the start of %v: %w", p, err)
+	}
+	if offset < 0 {
+		return nil, nil
+	}
+	return s.first(ctx, p, offset)
+}
+
+// offsetAt returns the offset of the first event at or after a time, or -1.
+func (s *side) offsetAt(ctx context.Context, p place, timestampMs int64) (int64, error) {
+	partition := kmsg.NewListOffsetsRequestTopicPartition()
+	partition.Partition = p.partition
+	partition.Timestamp = timestampMs
+
+	req := kmsg.NewPtrListOffsetsRequest()
+	req.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: p.topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}}}
+	resp, err := req.RequestWith(ctx, s.client)
+	if err != nil {
+		return 0, err
+	}
+	if len(resp.Topics) == 0 || len(resp.Topics[0].Partitions) == 0 {
+		return 0, kerr.UnknownTopicOrPartition
+	}
+	found := resp.Topics[0].Partitions[0]
+	return found.Offset, kerr.ErrorForCode(found.ErrorCode)
 }
 
 func (s *side) readSettings(ctx context.Context) (map[string]map[string]string, error) {
