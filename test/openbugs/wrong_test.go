@@ -34,10 +34,6 @@ func TestAKafkaJSRewindOutlastsAPauseOfTheCatalog(t *testing.T) {
 	play(t, "clients/kafkajs-rewind-in-a-catalog-pause", "--monitor")
 }
 
-func TestRollingForwardRepeatsNoSchemaID(t *testing.T) {
-	play(t, "operator/schema_id_put_back.py")
-}
-
 func TestAnOutsideEtcdThatIsPutBackMemberByMemberGivesNoOldAnswer(t *testing.T) {
 	play(t, "operator/member_by_member.py")
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sr"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -65,10 +66,24 @@ func (k *clerk) producerID(ctx context.Context) (any, string, error) {
 	return resp.ProducerID, rand.Text(), kerr.ErrorForCode(resp.ErrorCode)
 }
 
+// schemaID also takes the id as a producer does that uses the latest version.
 func (k *clerk) schemaID(ctx context.Context) (any, string, error) {
 	name := "r" + rand.Text()
 	text := fmt.Sprintf(`{"type":"record","name":%q,"fields":[{"name":"f","type":"long"}]}`, name)
-	registered, err := must(sr.NewClient(sr.URLs(k.Info().Registry))).CreateSchema(ctx, name, sr.Schema{Schema: text})
+	registry := must(sr.NewClient(sr.URLs(k.Info().Registry)))
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reading.Go(func() {
+		for backoff.Sleep(ctx, 10*time.Millisecond) == nil {
+			if latest, err := registry.SchemaByVersion(ctx, name, -1); err == nil {
+				k.note("schema id", latest.ID, name)
+				return
+			}
+		}
+	})
+	registered, err := registry.CreateSchema(ctx, name, sr.Schema{Schema: text})
 	return registered.ID, name, err
 }
 
@@ -114,6 +129,11 @@ func (k *clerk) take(ctx context.Context, counter string) error {
 	if err != nil {
 		return fmt.Errorf("no %s: %w", counter, err)
 	}
+	k.note(counter, identity, givenTo)
+	return nil
+}
+
+func (k *clerk) note(counter string, identity any, givenTo string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	key := fmt.Sprint(counter, " ", identity)
@@ -121,7 +141,6 @@ func (k *clerk) take(ctx context.Context, counter string) error {
 		k.t.Errorf("%s was given to %s, and then to %s", key, earlier, givenTo)
 	}
 	k.given[key] = givenTo
-	return nil
 }
 
 func (k *clerk) mustTake(names ...string) {

@@ -41,6 +41,8 @@ type Config struct {
 	Schemas *schema.Registry
 	// AwaitTranscript, if set, returns once the bucket has the catalog as of a revision.
 	AwaitTranscript func(context.Context, catalog.Revision) error
+	// AwaitShowable, if set, is AwaitTranscript for a reader, and needs no answer from the catalog.
+	AwaitShowable func(context.Context, catalog.Revision) error
 	// HeldUp, if set, reports whether a request may have waited through a pause or a cut-off of this broker.
 	HeldUp func(*http.Request) (bool, error)
 
@@ -63,8 +65,8 @@ type query func(*schema.Set, *http.Request) (any, error)
 
 type object = map[string]any
 
-// plainText is an answer that is not to be encoded.
-type plainText string
+// plainText is an answer of which only the schema's text is sent.
+type plainText schemaBody
 
 // Mount adds the registry's routes.
 func Mount(routes *gate.Router, cfg Config) {
@@ -137,6 +139,8 @@ func (h *handler) serve(op operation, changes bool) http.HandlerFunc {
 		}
 		if changes && (err == nil || saysDeleted(err)) {
 			err = cmp.Or(h.awaitTranscript(r), err)
+		} else if err == nil {
+			err = h.awaitShowable(r.Context(), body)
 		}
 		status := http.StatusOK
 		mayBeMade := err == nil
@@ -190,6 +194,27 @@ func (h *handler) awaitTranscript(r *http.Request) error {
 	return nil
 }
 
+// awaitShowable holds back an answer that ties an id to a schema, until the bucket has that schema. A producer
+// may put the id into events at once, and a catalog that is put back would give it to another.
+// It goes by the answer and not by the whole registry, so older schemas are served while the store is down.
+func (h *handler) awaitShowable(ctx context.Context, answer any) error {
+	var newest catalog.Revision
+	switch answer := answer.(type) {
+	case schemaBody:
+		newest = answer.written
+	case plainText:
+		newest = answer.written
+	case []schemaBody:
+		for _, body := range answer {
+			newest = max(newest, body.written)
+		}
+	}
+	if h.AwaitShowable != nil && h.AwaitShowable(ctx, newest) != nil {
+		return fail(codeTimeout, "the bucket has no copy of a new schema yet; try again, and check that the object store takes writes")
+	}
+	return nil
+}
+
 func (h *handler) reply(w http.ResponseWriter, status int, body any) {
 	h.requests.WithLabelValues(strconv.Itoa(status)).Inc()
 	w.Header().Set("Content-Type", contentType)
@@ -197,7 +222,7 @@ func (h *handler) reply(w http.ResponseWriter, status int, body any) {
 	// Only a client that has left can fail the writes.
 	switch body := body.(type) {
 	case plainText:
-		_, _ = w.Write([]byte(body))
+		_, _ = w.Write([]byte(body.Schema))
 	case []schemaBody:
 		_ = writeEach(w, body)
 	default:

@@ -107,6 +107,42 @@ func TestNoChangeIsConfirmedWhileTheTranscriptStandsStill(t *testing.T) {
 		POST /subjects/sound/versions {"schema":"\"int\""} -> 200 {..."id":1,"version":1}`, handlers...)
 }
 
+func TestNoIDIsShownBeforeTheBucketHasItsSchema(t *testing.T) {
+	log, cat := slog.New(slog.DiscardHandler), catalog.NewMemory()
+	member, err := cluster.Join(t.Context(), cat, objstore.NewMemory())
+	if err != nil {
+		t.Fatal(err)
+	}
+	topics, err := topic.Open(t.Context(), cat, member, log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var recorded catalog.Revision
+	await := func(_ context.Context, revision catalog.Revision) error {
+		if revision > recorded {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}
+	routes := gate.New(gate.Config{})
+	Mount(routes, Config{Schemas: schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Logger: log}), AwaitShowable: await, Logger: log})
+
+	play(t, `POST /subjects/s/versions {"schema":"\"int\""} -> 200 {..."id":1,"version":1}`, routes)
+	recorded = member.Seen()
+	play(t, `
+		POST /subjects/s/versions {"schema":"\"long\""} -> 200 {..."id":2,"version":2}
+		GET /subjects/s/versions/latest -> 500 {"error_code":50002,...
+		GET /subjects/s/versions/2 -> 500 {"error_code":50002,...
+		POST /subjects/s {"schema":"\"long\""} -> 500 {"error_code":50002,...
+		GET /schemas -> 500 {"error_code":50002,...
+		GET /schemas/ids/2 -> 500 {"error_code":50002,...
+		GET /schemas/ids/2/schema -> 500 {"error_code":50002,...
+		GET /schemas/ids/1 -> 200 {"id":1,...
+		POST /subjects/s {"schema":"\"int\""} -> 200 {"subject":"s","version":1,"id":1,...`, routes)
+	recorded = member.Seen()
+	play(t, `GET /subjects/s/versions/latest -> 200 {"subject":"s","version":2,"id":2,...`, routes)
+}
+
 func TestEveryBrokerGivesTheAnswersAndCodesThatClientsExpect(t *testing.T) {
 	handlers := newHandlers(t, catalog.NewMemory())
 	play(t, `

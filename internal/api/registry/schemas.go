@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // A schemaBody is a schema, perhaps as a version of a subject.
@@ -24,10 +25,13 @@ type schemaBody struct {
 	Metadata   *schema.Metadata   `json:"metadata,omitempty"`
 	Schema     string             `json:"schema"`
 	Deleted    bool               `json:"deleted,omitempty"`
+
+	written catalog.Revision // see awaitShowable
 }
 
 func describe(found *schema.Schema) schemaBody {
 	body := schemaBody{ID: found.ID, GUID: found.GUID, Schema: found.Text, References: slices.Clone(found.References), Metadata: found.Metadata}
+	body.written = found.Revision()
 	if found.Type != shred.Avro { // clients from before there were others refuse the field
 		body.SchemaType = found.Type
 	}
@@ -67,7 +71,7 @@ func textOf(q query) query {
 		if err != nil {
 			return nil, err
 		}
-		return plainText(body.(schemaBody).Schema), nil
+		return plainText(body.(schemaBody)), nil
 	}
 }
 

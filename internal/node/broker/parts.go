@@ -263,7 +263,8 @@ func (p *parts) addHTTP() {
 	iceberg.Mount(p.routes, iceberg.Config{Topics: p.topics, Tables: tables, Planner: planner, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
 	iceberg.MountParts(p.routes, tables.Help)
 	registry.Mount(p.routes, registry.Config{
-		Schemas: schemas, AwaitTranscript: p.recorder.AwaitChange, HeldUp: p.heldUp, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Schemas: schemas, AwaitTranscript: p.recorder.AwaitChange, AwaitShowable: p.recorder.AwaitShowable,
+		HeldUp: p.heldUp, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	nodes.Mount(p.routes, nodes.Config{Cluster: p.member, Running: p.runningNodes})
 	p.console = console.Mount(p.routes, console.Config{

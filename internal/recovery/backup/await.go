@@ -88,6 +88,25 @@ func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision)
 	return nil
 }
 
+// AwaitShowable returns once a restore would not take back what the catalog had at a revision.
+// It hurries nobody and reads nothing, so any number of readers cause no more Images and no more calls.
+func (r *Recorder) AwaitShowable(ctx context.Context, revision catalog.Revision) error {
+	if r.known.Load().through >= revision {
+		return nil // this node may have confirmed the change, and lost the catalog before the hint came
+	}
+	// Until it is accepted, a restored catalog holds nothing that the next restore would not bring back.
+	for hinted := r.turn.current(); hinted.through < revision && !r.cfg.Cluster.ReadOnly(); hinted = r.turn.current() {
+		// Whoever made the commit may be dead, and the holder of the turn too.
+		r.turn.want(revision)
+		select {
+		case <-hinted.outdated:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // AwaitChange returns once a restore would bring back the catalog as of a revision.
 // It returns a cluster.BehindDamage in place of waiting for an operator.
 func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) error {

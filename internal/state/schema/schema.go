@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // Why a request is refused. Nothing has changed. A schema that does not parse
@@ -62,9 +63,13 @@ type Schema struct {
 	// Verified says that a Protobuf schema cannot be a misprint: see misprint.go.
 	Verified bool `json:"verified,omitempty"`
 
-	// confluentGUID is set when the schema is read from the catalog.
+	// These are set when the schema is read from the catalog.
 	confluentGUID uuid.UUID
+	revision      catalog.Revision
 }
+
+// Revision returns that of the write which gave a Set's schema its id, or a later one.
+func (s *Schema) Revision() catalog.Revision { return s.revision }
 
 // Metadata is what a schema's owner says about it. Tarn keeps it, and acts on none of it.
 type Metadata struct {

@@ -117,6 +117,7 @@ func (s *Set) takeSchema(item catalog.Item, schema *Schema) error {
 			return err
 		}
 		schema.confluentGUID = confluentGUID(schema)
+		schema.revision = item.Revision
 	}
 	s.byID[schema.ID] = schema
 	s.usage.Add(schema.User, cost(item.Value))
