@@ -22,20 +22,8 @@ func TestAnOldLibrdkafkaLogsInBySCRAM(t *testing.T) {
 	play(t, "secured/old-librdkafka-cannot-log-in-by-scram")
 }
 
-func TestADamagedEntryStopsNoBand(t *testing.T) {
-	play(t, "damage/damaged_entry_fills_the_catalog.py")
-}
-
 func TestANodeThatCannotRollForwardSaysWhy(t *testing.T) {
 	play(t, "damage/no_word_of_why_a_node_waits.py")
-}
-
-func TestADamagedHorizonStopsNoWrite(t *testing.T) {
-	play(t, "damage/damaged_horizon_stops_all_writes.py")
-}
-
-func TestADamagedCounterOfProducersIsReported(t *testing.T) {
-	play(t, "damage/damaged_producer_counter_goes_unnoticed.py")
 }
 
 func TestWithoutCompactorsATopicIsServedForThreeHours(t *testing.T) {

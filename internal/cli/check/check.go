@@ -117,6 +117,25 @@ func (a *audit) run(ctx context.Context) error {
 		a.findings[finding{Violation: Violation{"cluster", err.Error()}}] = true
 		return nil
 	}
+	if err := a.parts(ctx); err != nil {
+		return err
+	}
+	return a.values(ctx)
+}
+
+// values names every damaged value in the catalog that no part of the audit has met.
+func (a *audit) values(ctx context.Context) error {
+	damaged, err := backup.FindDamage(ctx, a.Catalog, backup.OwnKeys()...)
+	met := slices.Collect(maps.Keys(a.findings))
+	for _, d := range damaged {
+		if !slices.ContainsFunc(met, func(f finding) bool { return f.names(d.Key) }) {
+			a.violate(subject{name: "catalog"}, "%v", d.Err)
+		}
+	}
+	return err
+}
+
+func (a *audit) parts(ctx context.Context) error {
 	if err := a.settle(ctx, subject{name: "users"}, func(ctx context.Context, p *pass) error { return p.users(ctx) }); err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
@@ -18,6 +20,11 @@ const maxPasses = 8
 type finding struct {
 	Violation
 	topic topic.ID
+}
+
+// names reports whether f is about a catalog key, and not about one that begins the same.
+func (f finding) names(key string) bool {
+	return strings.Contains(f.What, key+":") || strings.Contains(f.What, strconv.Quote(key))
 }
 
 // A pass is one attempt at a part of the audit. It reads the catalog afresh.

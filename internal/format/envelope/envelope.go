@@ -4,6 +4,7 @@
 package envelope
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -103,4 +104,16 @@ func Verify(data []byte) error {
 		return fmt.Errorf("%w: it fails its checksum", ErrCorrupt)
 	}
 	return nil
+}
+
+// HasChecksumOf reports whether damaged bytes still end with an envelope's checksum. Any other
+// envelope's would match once in four billion.
+func HasChecksumOf(damaged, sound []byte) bool {
+	return bytes.HasSuffix(damaged, sound[len(sound)-checksumBytes:])
+}
+
+// IsRemainsOf is HasChecksumOf that also allows for damage to the checksum alone. It is only
+// for envelopes with something random in them: one bad bit can turn a counter into its neighbour.
+func IsRemainsOf(damaged, sound []byte) bool {
+	return HasChecksumOf(damaged, sound) || bytes.HasPrefix(damaged, sound[:len(sound)-checksumBytes])
 }

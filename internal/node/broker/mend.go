@@ -20,7 +20,7 @@ func (p *parts) mendLanes(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			log.Warn("cannot repair a damaged checkpoint; will try again at the next write", "error", err)
 		} else if len(report.Mended)+report.Violations > 0 {
-			log.Error("a lane's checkpoint was damaged; see docs/operate/repair.md", "report", report.Summary())
+			log.Error("a lane's checkpoint or entry was damaged; see docs/operate/repair.md", "report", report.Summary())
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -63,6 +65,12 @@ func (m *migration) joinBand(ctx context.Context, band lane.Band) error {
 	generation := m.Cluster.Generation()
 	txn, err := log.StageUpgrade(ctx, band, &lanes, m.Cluster.NewName())
 	if damage.Is(err) {
+		if err := m.putBack(ctx, band.Checkpoints(), band.LaneEntries()); err != nil {
+			return err
+		}
+		txn, err = log.StageUpgrade(ctx, band, &lanes, m.Cluster.NewName())
+	}
+	if damage.Is(err) {
 		return fmt.Errorf("no repair mends this; restore the catalog from the backup that the upgrade took (see docs/operate/recovery.md): %w", err)
 	}
 	if err != nil {
@@ -78,4 +86,30 @@ func (m *migration) joinBand(ctx context.Context, band lane.Band) error {
 		return err
 	}
 	return readErr
+}
+
+// putBack does what a repair would, which cannot run in the pause.
+func (m *migration) putBack(ctx context.Context, keys ...catalog.Range) error {
+	damaged, err := backup.FindDamage(ctx, m.Cluster.Catalog(), keys...)
+	if err != nil {
+		return err
+	}
+	originals, err := backup.Originals(ctx, m.Cluster, m.Store, damaged)
+	if err != nil {
+		return err
+	}
+	for _, d := range damaged {
+		if originals[d.Key] == nil {
+			continue
+		}
+		_, err := m.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
+			If:   []catalog.Cond{catalog.Unchanged(d.Key, d.Revision)},
+			Then: []catalog.Op{catalog.Put(d.Key, originals[d.Key])},
+		})
+		if err != nil {
+			return err
+		}
+		m.Logger.Warn("a value in the catalog was damaged, and has been put back from the bucket", "error", d.Err)
+	}
+	return nil
 }

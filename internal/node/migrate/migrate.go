@@ -139,7 +139,7 @@ func (m *migration) advance(ctx context.Context) (done bool, _ error) {
 		m.bucketChecked = err == nil
 		return false, err
 	case p.IsOlder():
-		return false, m.begin(ctx, p.Level)
+		return false, m.begin(ctx, p)
 	case setsKeepID:
 		u.KeepID = true
 		return false, m.Cluster.SetUpgrade(ctx, u)
@@ -150,11 +150,13 @@ func (m *migration) advance(ctx context.Context) (done bool, _ error) {
 }
 
 // begin does what can be done while the earlier release serves, and then starts the pause.
-func (m *migration) begin(ctx context.Context, from level.Level) error {
+func (m *migration) begin(ctx context.Context, p cluster.Progress) error {
+	from := p.Level
 	if err := m.run(ctx, from, stepsBeforeThePause); err != nil {
 		return fmt.Errorf("the upgrade has not begun, and the earlier release can go on serving: %w", err)
 	}
-	u := cluster.Upgrade{From: from, Stage: cluster.Paused, BeganMs: time.Now().UnixMilli(), KeepID: m.KeepID}
+	u := p.Upgrade.Next(from, time.Now().UnixMilli())
+	u.KeepID = u.KeepID || m.KeepID
 	if err := m.Cluster.BeginUpgrade(ctx, u); err != nil {
 		return fmt.Errorf("raising the format level: %w", err)
 	}

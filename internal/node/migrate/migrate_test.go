@@ -47,10 +47,11 @@ type scene struct {
 
 	// trimmed has a row below its log start offset. behind has a spill and unfolded events.
 	trimmed, behind *topic.Topic
+	end             record.Offset // of behind
 }
 
-func newScene(t *testing.T, from level.Level) *scene {
-	s := &scene{World: tabletest.New(t, 0), t: t, from: from}
+func newScene(t *testing.T, from level.Level, lastly ...func(*scene)) *scene {
+	s := &scene{World: tabletest.New(t, 0), t: t, from: from, end: 6}
 	s.trimmed = s.Create("trimmed", lane.Slots)
 	s.behind = s.Create("behind", 1)
 	for range 2 {
@@ -65,6 +66,9 @@ func newScene(t *testing.T, from level.Level) *scene {
 		s.Produce(s.behind)
 		s.Produce(s.behind)
 		s.Checkpoint(id)
+	}
+	for _, do := range lastly {
+		do(s)
 	}
 	if from <= lastWithoutBands {
 		s.Must(lanetest.SplitBands(t.Context(), s.Catalog))
@@ -154,7 +158,7 @@ func (s *scene) wantEveryEntryInTheBucket() {
 		HasAll: func() bool { return false },
 	})
 	s.Must(err)
-	if found.Level != level.Newest || end != 6 {
+	if found.Level != level.Newest || end != s.end {
 		s.t.Errorf("a restore finds level %d, and offsets up to %d", found.Level, end)
 	}
 }
@@ -441,28 +445,89 @@ func TestTheStatusSaysWhatEachRunningNodeReads(t *testing.T) {
 	}
 }
 
+// runWithDamageInThePause spoils a lane's newest entry, and calls then, as the level is raised.
+func (s *scene) runWithDamageInThePause(then func()) (sound catalog.Item, _ error) {
+	ctx := s.t.Context()
+	id, _ := s.behind.Place(0)
+	entries := must(s.Catalog.Read(ctx, catalog.Latest, id.After(0))).Ranges[0]
+	newest := entries[len(entries)-1]
+	link := catalog.NewFaulty(s.Catalog, 1, catalog.Faults{})
+	link.SetHook(func(_ context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
+		if txn.Writes(catalog.Key(cluster.IdentityKey)) {
+			must(s.Catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(newest.Key, []byte("?"))}}))
+			then()
+		}
+		return send()
+	})
+	return newest, Run(ctx, s.configWith(link, s.Store))
+}
+
 // Its offsets would otherwise be given out again.
 func TestAnEntryThatIsDamagedInThePauseStopsTheUpgradeUntilItIsBack(t *testing.T) {
 	fromEachLevelUpTo(t, lastWithoutBands, func(s *scene) {
 		ctx := s.t.Context()
-		id, _ := s.behind.Place(0)
-		entries := must(s.Catalog.Read(ctx, catalog.Latest, id.After(0))).Ranges[0]
-		newest := entries[len(entries)-1]
-		put := func(value []byte) {
-			must(s.Catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(newest.Key, value)}}))
-		}
-		link := catalog.NewFaulty(s.Catalog, 1, catalog.Faults{})
-		link.SetHook(func(_ context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
-			if txn.Writes(catalog.Key(cluster.IdentityKey)) {
-				put([]byte("?"))
+		newest, err := s.runWithDamageInThePause(func() {
+			for _, image := range s.Store.Objects(backup.Folder) {
+				s.Must(s.Store.Delete(ctx, image.Name))
 			}
-			return send()
 		})
-		if err := Run(ctx, s.configWith(link, s.Store)); err == nil || !strings.Contains(err.Error(), newest.Key) {
+		if err == nil || !strings.Contains(err.Error(), newest.Key) {
 			s.t.Fatalf("got %v", err)
 		}
-		put(newest.Value)
+		must(s.Catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(newest.Key, newest.Value)}}))
 		s.migrate()
 		s.wantMigrated()
+	})
+}
+
+// Level 1's backups leave out the entries' producers.
+func TestAnEntryThatIsDamagedInThePauseIsTakenFromTheBackup(t *testing.T) {
+	for from := level.Oldest + 1; from <= lastWithoutBands; from++ {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t, from, func(s *scene) { s.Produce(s.behind) })
+			s.end++
+			_, err := s.runWithDamageInThePause(func() {})
+			s.Must(err)
+			s.MoveTo(s.Catalog)
+			s.wantMigrated()
+		})
+	}
+}
+
+// pause leaves what a migration does that is killed once it has raised the level.
+func (s *scene) pause(u cluster.Upgrade) { s.Must(s.config().Cluster.BeginUpgrade(s.t.Context(), u)) }
+
+func TestADamagedRecordOfAnUpgradeLosesNoEvent(t *testing.T) {
+	fromEachLevel(t, func(s *scene) {
+		ctx := s.t.Context()
+		s.pause(cluster.Upgrade{From: s.from, Stage: cluster.Paused})
+		for _, key := range []string{"cluster/upgrade", "cluster/upgrade-copy"} {
+			s.Catalog.FlipBit(key, 50)
+			if _, err := cluster.Join(ctx, s.Catalog, s.Store); err == nil {
+				s.t.Fatalf("with %s damaged, a node joined in the pause", key)
+			}
+		}
+		if err := Run(ctx, s.config()); !errors.Is(err, envelope.ErrCorrupt) {
+			s.t.Fatalf("with no record to go by, the upgrade ended with %v", err)
+		}
+		s.Catalog.FlipBit("cluster/upgrade-copy", 50)
+		s.migrate()
+		s.wantMigrated()
+	})
+}
+
+func TestAnUpgradeTakesOverFromOneThatTheLastReleaseLeftUnfinished(t *testing.T) {
+	fromEachLevelUpTo(t, lastWithoutBands, func(s *scene) {
+		from := s.from
+		s.pause(cluster.Upgrade{From: from, Stage: cluster.Paused, KeepID: true})
+		s.from = level.Newest - 1
+		s.lowerLevel()
+		s.from = from
+
+		s.migrate()
+		s.wantMigrated()
+		if u := must(cluster.ReadProgress(s.t.Context(), s.Catalog)).Upgrade; !u.KeepID || u.From != from {
+			s.t.Errorf("the record is %+v", u)
+		}
 	})
 }

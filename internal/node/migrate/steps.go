@@ -26,7 +26,7 @@ var stepsBeforeThePause = []step{
 // stepsInThePause run while nobody serves. Together they have a few seconds at 20,000 partitions,
 // so only what would otherwise lose data or give a wrong answer belongs here. Damage must not
 // fail them, since no repair can run before the pause is over. The exception is a lane's
-// entry or checkpoint in the catalog, which no repair mends, and without which offsets could be given out twice.
+// entry or checkpoint that the bucket lacks too, without which offsets could be given out twice.
 var stepsInThePause = []step{
 	{"record the new level in the bucket", 4, (*migration).markBucket},
 	{"give each band one commit order", 3, (*migration).joinLanes},
@@ -37,6 +37,7 @@ var stepsInThePause = []step{
 // stepsAfterThePause run beside this release's nodes. What those do by themselves needs no step:
 // compactors fold what the tables lack, and rewrite the files of the tables that gain from it.
 var stepsAfterThePause = []step{
+	{"give the generations checksums", 4, (*migration).sealGenerations},
 	{"put each table's log start offsets into its root", 2, (*migration).copyStarts},
 	{"copy the spills that tables lack", 4, (*migration).copySpills},
 	{"record where earlier restores left the history", 3, (*migration).recordForks},
@@ -67,6 +68,10 @@ func (m *migration) storeImage(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+func (m *migration) sealGenerations(ctx context.Context) error {
+	return m.Cluster.SealGenerations(ctx)
 }
 
 func (m *migration) copySpills(ctx context.Context) error {

@@ -21,8 +21,8 @@ import (
 // ErrNoBackup means that there is nothing to restore from.
 var ErrNoBackup = errors.New("there is no backup in the bucket; give one as a file")
 
-// horizonWitnesses is of how many Images the lowest horizon counts. That value has no
-// checksum in the catalog, and one that is too high would hide lost events.
+// horizonWitnesses is of how many Images the lowest horizon counts. Below level 5 that value
+// has no checksum, and one that is too high would hide lost events.
 const horizonWitnesses = 8
 
 // Found is the most that can be known of a lost catalog.

@@ -44,9 +44,9 @@ var (
 		topic.Keys,
 	}
 	// transient are hints, announcements, and work that can be done again.
-	transient = []catalog.Range{
-		catalog.Key("producer-ids"), // a new epoch or era has ids of its own
-		catalog.Key("hurry"),        // only older releases write it
+	// A new epoch or era has producer ids of its own.
+	transient = append(slices.Clone(cluster.CounterKeys),
+		catalog.Key("hurry"), // only older releases write it
 		catalog.Prefix(ownPrefix),
 		catalog.Prefix(index.ProposalPrefix),
 		catalog.Prefix("compactors/"),
@@ -60,7 +60,9 @@ var (
 		catalog.Prefix("scrub/"),
 		catalog.Prefix("traffic/"),
 		catalog.Prefix("weights/"),
-	}
+	)
+	// plainHints have values that are no envelopes, or that nothing reads. Those of other hints are envelopes, or empty.
+	plainHints = []catalog.Range{catalog.Key("hurry"), catalog.Prefix("weights/"), catalog.Key(keyHints + owingHint)}
 )
 
 // RecordedKeys returns the families of keys that a restore brings back.
@@ -73,6 +75,11 @@ func OwnKeys() []catalog.Range { return slices.Concat(recorded, transient) }
 func IsDeclared(key string) bool {
 	// Most of what is committed is entries.
 	return entryKeys.Contains(key) || within(recorded, key) || within(transient, key)
+}
+
+// IsHint reports whether losing a key costs only time.
+func IsHint(key string) bool {
+	return within(transient, key) && !within(cluster.CounterKeys, key) && !isDrain(key)
 }
 
 // unrecorded are the keys of recorded families that belong to one catalog only.
@@ -134,12 +141,11 @@ func within(ranges []catalog.Range, key string) bool {
 func check(item catalog.Item) error {
 	var err error
 	switch {
-	case item.Key == topic.GuardKey, item.Key == cluster.EraKey, isDrain(item.Key):
+	case item.Key == topic.GuardKey, isDrain(item.Key):
 		// It has no value.
-	case slices.Contains(cluster.GenerationKeys, item.Key):
-		if len(item.Value) != 4 {
-			err = fmt.Errorf("%w: a generation of %d bytes", envelope.ErrCorrupt, len(item.Value))
-		}
+	case cluster.Keys.Contains(item.Key):
+		err = cluster.CheckValue(item)
+	case within(plainHints, item.Key), len(item.Value) == 0 && IsHint(item.Key):
 	default:
 		err = envelope.Verify(item.Value)
 	}

@@ -143,6 +143,16 @@ func claimsAfter(ctx context.Context, cat catalog.Reader, revision catalog.Revis
 	items = slices.DeleteFunc(items, func(item catalog.Item) bool { return item.Revision <= revision })
 	slices.SortFunc(items, func(a, b catalog.Item) int { return cmp.Compare(b.Revision, a.Revision) })
 
+	checked, err := catalog.Get(ctx, cat, cluster.CheckedHorizonKey)
+	if err != nil {
+		return nil, err
+	}
+	// An old entry that a repair has put back has a new revision.
+	mayBeSwept := func(e *lane.BandEntry) bool {
+		generation, _ := cluster.GenerationOf(e.Segment)
+		return generation < cluster.DecodeCheckedHorizon(checked)
+	}
+
 	// The newest may all be openers.
 	for some := range slices.Chunk(items, soughtSegments) {
 		var keys []catalog.Range
@@ -155,7 +165,7 @@ func claimsAfter(ctx context.Context, cat catalog.Reader, revision catalog.Revis
 		}
 		var found []*lane.BandEntry
 		for _, item := range slices.Concat(view.Ranges...) {
-			if e, err := lane.DecodeBandItem(item); err == nil && e.Kind == lane.KindClaim {
+			if e, err := lane.DecodeBandItem(item); err == nil && e.Kind == lane.KindClaim && !mayBeSwept(e) {
 				found = append(found, e)
 			}
 		}

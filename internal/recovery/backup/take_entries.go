@@ -32,6 +32,7 @@ type order struct {
 // A storedEntry is one of either kind of order.
 type storedEntry struct {
 	filled     func(lane.ID) lane.SlotSet
+	hasOffsets bool
 	forReading func() []byte
 }
 
@@ -216,11 +217,12 @@ func decodeStored(item catalog.Item) (storedEntry, error) {
 		e, err := decodeLaneEntry(item)
 		return storedEntry{
 			filled:     func(lane.ID) lane.SlotSet { return e.Filled() },
+			hasOffsets: err == nil && e.Filled() != 0,
 			forReading: func() []byte { return e.ForReading().Encode() },
 		}, err
 	}
 	e, err := decodeBandEntry(item)
-	return storedEntry{filled: e.Filled, forReading: func() []byte { return e.ForReading().Encode() }}, err
+	return storedEntry{filled: e.Filled, hasOffsets: err == nil && e.HasOffsets(), forReading: func() []byte { return e.ForReading().Encode() }}, err
 }
 
 // takeBackTo leaves out the bands' entries from after a revision. If the catalog was put back, they may

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -72,25 +74,24 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 		return nil
 	}
 
-	// Only the very revision will do. An older root may name what has been swept.
-	values, err := t.past(ctx, catalog.Key(item.Key))
+	originals, err := t.originals(ctx, backup.Damaged{Item: item})
 	if err != nil {
 		return err
 	}
-	for _, past := range values {
-		if past.Revision != item.Revision {
-			continue
-		}
-		if _, err := index.DecodeTable(t.topic.ID, [][]catalog.Item{{past}}); err == nil {
-			txn.Then = []catalog.Op{catalog.Put(item.Key, past.Value)}
-			t.mended(item.Key, "put back the value that a backup has for the same revision")
-			return nil
-		}
+	// A value can also be unreadable under a good checksum, and the bucket then has the same.
+	if original := originals[item.Key]; original != nil && !bytes.Equal(original, item.Value) {
+		txn.Then = []catalog.Op{catalog.Put(item.Key, original)}
+		t.mended(item.Key, putBack)
+		return nil
 	}
 	if item.Key == index.RootKey(t.topic.ID) {
 		return fmt.Errorf("catalog key %s is damaged, and no backup has its value; see docs/operate/recovery.md", item.Key)
 	}
 
+	values, err := t.past(ctx, catalog.Key(item.Key))
+	if err != nil {
+		return err
+	}
 	layout, files, err := t.deriveLayout(ctx)
 	if err != nil {
 		return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)

@@ -40,6 +40,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/copies"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -134,10 +135,17 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	return &r.report, err
 }
 
-// Lanes is a plain repair of some lanes' checkpoints alone, for a broker that cannot read them.
+// Lanes is a plain repair of some lanes' checkpoints and entries alone, for a broker that cannot read them.
 func Lanes(ctx context.Context, cat catalog.Catalog, store objstore.Store, lanes []lane.ID, logger *slog.Logger) (*Report, error) {
 	r := newRun(Config{Catalog: cat, Store: store, Logger: logger})
+	var keys []catalog.Range
+	for _, id := range slices.CompactFunc(slices.Clone(lanes), func(a, b lane.ID) bool { return a.Band() == b.Band() }) {
+		keys = append(keys, id.Band().Checkpoints(), id.Band().After(0))
+	}
 	err := r.join(ctx)
+	if err == nil {
+		err = r.mendValues(ctx, keys...)
+	}
 	if err == nil {
 		_, err = r.chooseTopics(ctx)
 	}
@@ -180,10 +188,13 @@ func (r *run) join(ctx context.Context) (err error) {
 func (r *run) run(ctx context.Context) error {
 	marking, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
+	if err := r.mendIdentity(marking); err != nil {
+		return err
+	}
 	if err := r.mendMarks(marking); err != nil {
 		return err
 	}
-	if err := r.join(ctx); err != nil {
+	if err := r.joinDespiteDamage(ctx); err != nil {
 		return err
 	}
 	// Whatever a copy lacks would pass for lost, and whatever is written to it would be.
@@ -192,7 +203,10 @@ func (r *run) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.mendSharedKeys(ctx); err != nil {
+	comesLater := func(family catalog.Range) bool {
+		return family == groupstore.Keys || slices.Contains(tableKeys, family)
+	}
+	if err := r.mendValues(ctx, slices.DeleteFunc(backup.OwnKeys(), comesLater)...); err != nil {
 		return err
 	}
 	topics, err := r.chooseTopics(ctx)
@@ -208,10 +222,11 @@ func (r *run) run(ctx context.Context) error {
 	lanes = slices.Compact(slices.Sorted(slices.Values(lanes)))
 
 	// A lane that takes no writes must not wait until every table file is read.
-	var both errgroup.Group
-	both.Go(func() error { return r.mendTables(ctx, topics, r.Reads) })
-	both.Go(func() error { return r.mendLanes(ctx, lanes, false) })
-	if err := both.Wait(); err != nil || len(r.neededSpills) == 0 {
+	var all errgroup.Group
+	all.Go(func() error { return r.mendTables(ctx, topics, r.Reads) })
+	all.Go(func() error { return r.mendLanes(ctx, lanes, false) })
+	all.Go(func() error { return r.mendValues(ctx, groupstore.Keys) })
+	if err := all.Wait(); err != nil || len(r.neededSpills) == 0 {
 		return err
 	}
 

@@ -128,7 +128,7 @@ func TestNoProducerIDIsTakenInAnEraUntilAnImageHasIt(t *testing.T) {
 func TestADamagedCounterOfProducersKeepsNoEraFromBeginning(t *testing.T) {
 	forEachFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
-		succeeded(f.address.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(producerCounterKey, []byte("damaged"))}}))
+		succeeded(f.address.Commit(t.Context(), catalog.Txn{Then: counterKeys.put([]byte("damaged"))}))
 		f.restartCatalog()
 		f.appendAll(m)
 		if id, err := NewProducerIDs(m.Cluster).Next(t.Context()); err == nil {

@@ -20,6 +20,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -53,7 +54,7 @@ const IdentityKey = prefix + "identity"
 // Keys is the part of the catalog that this package keeps the fence in.
 var Keys = catalog.Prefix(prefix)
 
-// GenerationKeys are the keys that each hold a Generation, with no envelope.
+// GenerationKeys are the keys that each hold a Generation. See generations.go.
 var GenerationKeys = []string{generationKey, horizonKey, keptKey}
 
 // VouchingKeys are of use only to the catalog that has them, and are not backed up.
@@ -64,6 +65,7 @@ const (
 	// upgradePoll adds to an upgrade's pause. Each look is two small reads, which 240 waiting nodes can afford.
 	upgradePoll        = time.Second
 	upgradeRemarkEvery = 30 * time.Second
+	complainEvery      = 30 * time.Second
 )
 
 // ErrReplaced means that the catalog is no longer the one that this node
@@ -89,6 +91,8 @@ type Cluster struct {
 	alone    atomic.Bool // it is starting, and no running node has answered its knock
 
 	isDeclared func(key string) bool // nil if all are
+	log        *slog.Logger
+	complaints rate.Sometimes
 
 	// introduced says that this is a node, and that its bucket is the cluster's own.
 	introduced atomic.Bool
@@ -139,6 +143,7 @@ func joinAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store
 	c := &Cluster{
 		catalog: cat, store: store, writer: randomHex(8), doubts: newDoubts(cat), eras: newEras(),
 		stopped: make(chan error, 1), knocked: make(chan struct{}, 1), thinned: make(chan struct{}, 1),
+		log: slog.New(slog.DiscardHandler), complaints: rate.Sometimes{Interval: complainEvery},
 	}
 	c.lease = newLease(c.lookForEnd)
 	if err := c.bind(ctx); err != nil {
@@ -223,7 +228,12 @@ func (cfg StartConfig) join(ctx context.Context) (*Cluster, error) {
 		return c, err
 	}
 	c.isDeclared = cfg.IsDeclared
-	return c, nil
+	c.log = cmp.Or(cfg.Logger, c.log)
+	// The generation is the cluster's clock, so no node serves without it.
+	if c.Generation() == 0 {
+		_, err = c.Fence(ctx)
+	}
+	return c, err
 }
 
 // isFinal reports whether err means that this node must not go on, however long it waits.
@@ -268,14 +278,12 @@ func (c *Cluster) stop(reason error) {
 func (c *Cluster) Sync(ctx context.Context) error { return c.mirror.Sync(ctx) }
 
 func (c *Cluster) observe(items []catalog.Item) {
-	var identity, upgrade catalog.Item
+	var identity catalog.Item
 	var seal string
 	for _, item := range items {
 		switch item.Key {
 		case IdentityKey:
 			identity = item
-		case upgradeKey:
-			upgrade = item
 		case SealKey:
 			seal = string(item.Value)
 		case stampKey:
@@ -285,12 +293,14 @@ func (c *Cluster) observe(items []catalog.Item) {
 			case c.knocked <- struct{}{}:
 			default:
 			}
-		case generationKey:
-			c.generation.Store(uint32(decodeGeneration(item.Value)))
 		}
 	}
-	c.eras.learn(decodeEraKeys(items))
-	c.upgrading.observe(upgrade) // first, so that no moment is writable between the seal and the pause
+	keys := decodeEraKeys(items)
+	if keys.generation != 0 {
+		c.generation.Store(uint32(keys.generation))
+	}
+	c.eras.learn(keys)
+	c.upgrading.observe(items) // first, so that no moment is writable between the seal and the pause
 	c.readOnly.Store(seal != "")
 	if err := c.follow(identity); err != nil {
 		c.stop(err)

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,27 +108,21 @@ func DecodeLevel(item catalog.Item) (level.Level, error) {
 	return stored.Level, err
 }
 
-// DecodeFence finds the fence among items of Keys.
-func DecodeFence(items []catalog.Item) (f Fence) {
-	for _, item := range items {
-		switch item.Key {
-		case generationKey:
-			f.Generation, f.Revision = decodeGeneration(item.Value), item.Revision
-		case horizonKey:
-			f.Horizon = decodeGeneration(item.Value)
-		}
-	}
-	return f
+// DecodeKept finds Cluster.Kept among items of Keys that have passed CheckValue.
+func DecodeKept(items []catalog.Item) Generation {
+	kept, _ := openKept(itemIn(items, keptKey))
+	return kept
 }
 
-// DecodeKept finds Cluster.Kept among items of Keys.
-func DecodeKept(items []catalog.Item) Generation {
-	for _, item := range items {
-		if item.Key == keptKey {
-			return decodeGeneration(item.Value)
-		}
+func openKept(item catalog.Item) (Generation, error) {
+	if item.Revision == 0 {
+		return 0, nil
 	}
-	return 0
+	kept, err := openGenerations(item.Value)
+	if err != nil {
+		return 0, fmt.Errorf("catalog key %s: %w", keptKey, err)
+	}
+	return kept[0], nil
 }
 
 // An Epoch is one that a restore has begun, and that has no catalog yet.
@@ -175,21 +170,20 @@ func (e Epoch) Namer() *Cluster { return e.c }
 
 // Remakes reports whether a key is one that Open writes or leaves out, whatever an image has.
 func (Epoch) Remakes(key string) bool {
-	return key == IdentityKey || key == EraKey || key == KeptFilesKey || key == upgradeKey || slices.Contains(GenerationKeys, key)
+	return key == IdentityKey || key == EraKey || key == KeptFilesKey || slices.Contains(upgradeKeys[:], key) || slices.Contains(GenerationKeys, key)
 }
 
 // Open returns the writes that turn restored keys into a cluster that is
 // ReadOnly, and that keeps all earlier segments. account names what was lost.
 func (e Epoch) Open(account string) []catalog.Op {
-	first := e.c.Generation().encode()
-	ops := []catalog.Op{
+	first := e.c.Generation()
+	ops := append(Fence{Generation: first, Horizon: first}.put(),
 		catalog.Put(IdentityKey, encodeIdentity(e.c.identity, level.Newest)),
 		catalog.Put(SealKey, []byte(account)),
-		catalog.Put(generationKey, first), catalog.Put(horizonKey, first), catalog.Put(keptKey, first),
-		putCheckedHorizon(e.c.Generation()),
-	}
+		catalog.Put(keptKey, sealGenerations(first)),
+	)
 	if e.upgrade.From != 0 {
-		ops = append(ops, e.upgrade.put())
+		ops = append(ops, e.upgrade.put()...)
 	}
 	return ops
 }
@@ -235,7 +229,10 @@ func (c *Cluster) Unseal(ctx context.Context, account string) error {
 // They are from before a restore, and may hold the only copy of lost events.
 func (c *Cluster) Kept(ctx context.Context) (Generation, error) {
 	item, err := catalog.Get(ctx, c.Catalog(), keptKey)
-	return decodeGeneration(item.Value), err
+	if err != nil {
+		return 0, err
+	}
+	return openKept(item)
 }
 
 var keptFilesFormat = envelope.Format{Tag: "KF", Version: 1}
@@ -271,7 +268,8 @@ func (c *Cluster) KeptFiles(ctx context.Context) (_ Generation, unknown map[uuid
 	for _, id := range ids {
 		unknown[id] = true
 	}
-	return decodeGeneration(view.First(1).Value), unknown, err
+	kept, damage := openKept(view.First(1))
+	return kept, unknown, cmp.Or(err, damage)
 }
 
 // Release gives the Kept segments and files up to the sweep.

@@ -56,6 +56,7 @@ type eraKeys struct {
 }
 
 func decodeEraKeys(items []catalog.Item) (k eraKeys) {
+	k.generation = DecodeFence(items).Generation
 	for _, item := range items {
 		switch item.Key {
 		case EraKey:
@@ -68,8 +69,6 @@ func decodeEraKeys(items []catalog.Item) (k eraKeys) {
 			k.answer = item.Revision
 		case MoveKey:
 			k.move = item
-		case generationKey:
-			k.generation = decodeGeneration(item.Value)
 		case stampKey:
 			k.stamp = item.Revision
 		case SealKey:

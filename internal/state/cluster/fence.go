@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -88,7 +87,7 @@ func (c *Cluster) guard(s standing, oldest Generation) []catalog.Cond {
 		catalog.Empty(catalog.Key(SealKey)),
 		catalog.Unchanged(MoveKey, s.move),
 		// Generations never fall, so this fails in an earlier copy of the catalog.
-		catalog.Above(generationKey, (max(c.Generation(), 1)-1).encode()),
+		generationAtLeast(c.Generation()),
 		// So does this, also while no compactor moves the generation.
 		catalog.WrittenSince(stampKey, catalog.Revision(c.stamped.Load())),
 	)
@@ -115,12 +114,15 @@ type Fence struct {
 
 // Fence reads the fence.
 func (c *Cluster) Fence(ctx context.Context) (Fence, error) {
-	view, err := c.Catalog().Read(ctx, catalog.Latest, catalog.Key(generationKey), catalog.Key(horizonKey))
+	items, err := c.readFence(ctx)
 	if err != nil {
 		return Fence{}, err
 	}
-	generation := view.First(0)
-	return Fence{decodeGeneration(generation.Value), decodeGeneration(view.First(1).Value), generation.Revision}, nil
+	// A tool may have promised to write nothing.
+	if c.introduced.Load() {
+		c.mendFence(ctx, items)
+	}
+	return openFence(items)
 }
 
 // Advance starts the generation after from's, and raises the horizon to the
@@ -133,28 +135,14 @@ func (c *Cluster) Advance(ctx context.Context, from Fence, horizon Generation) (
 	next := Fence{Generation: from.Generation + 1, Horizon: max(from.Horizon, min(horizon, from.Generation+1))}
 	// The horizon must not pass claims that have yet to be rolled forward.
 	result, err := c.Commit(c.unlessLapsed(ctx), NoObjects, catalog.Txn{
-		If: []catalog.Cond{catalog.Unchanged(generationKey, from.Revision), catalog.Unchanged(rollingKey, 0)},
-		Then: []catalog.Op{
-			catalog.Put(generationKey, next.Generation.encode()),
-			catalog.Put(horizonKey, next.Horizon.encode()),
-			putCheckedHorizon(next.Horizon),
-		},
+		If:   []catalog.Cond{catalog.Unchanged(generationKey, from.Revision), catalog.Unchanged(rollingKey, 0)},
+		Then: next.put(),
 	})
 	if err != nil {
 		return Fence{}, err
 	}
 	next.Revision = result.Revision
 	return next, nil
-}
-
-// encode is big-endian and bare, because the catalog compares it bytewise.
-func (g Generation) encode() []byte { return binary.BigEndian.AppendUint32(nil, uint32(g)) }
-
-func decodeGeneration(b []byte) Generation {
-	if len(b) != 4 {
-		return 0 // the generation that allows no deletion
-	}
-	return Generation(binary.BigEndian.Uint32(b))
 }
 
 // Commit is the one way to write to the catalog: it applies txn only if this node
@@ -262,11 +250,11 @@ func (c *Cluster) applied(ctx context.Context, sent standing, txn catalog.Txn, r
 	return result, nil
 }
 
-// followFence reports whether a commit has failed only for a move or a restart, and should be sent again.
+// followFence reports whether a commit has failed only for a move, a restart or damage, and should be sent again.
 func (c *Cluster) followFence(ctx context.Context, sent standing) (followed bool, refusal error) {
 	known := c.recall()
 	fence, err := c.catalog.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(MoveKey), catalog.Key(IncarnationKey),
-		catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(EraKey), catalog.Key(rollingKey))
+		catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(EraKey), catalog.Key(rollingKey), catalog.Key(generationKey), catalog.Key(horizonKey))
 	if err != nil {
 		return false, nil
 	}
@@ -280,6 +268,8 @@ func (c *Cluster) followFence(ctx context.Context, sent standing) (followed bool
 	case fence.First(1).Revision > sent.move:
 		refusal = c.VerifyAfterMove(ctx, fence.First(1))
 		return refusal == nil, refusal
+	case c.mendFence(ctx, slices.Concat(fence.Ranges[7:]...)):
+		return true, nil
 	}
 	return false, c.verifyMemory(ctx, known, decodeEraKeys(slices.Concat(fence.Ranges...)))
 }

@@ -46,8 +46,8 @@ func FuzzOnlyTheBucketsOwnIdentityJoins(f *testing.F) {
 func FuzzGenerationsSortAsTheyAreStored(f *testing.F) {
 	f.Add(uint32(255), uint32(256))
 	f.Fuzz(func(t *testing.T, a, b uint32) {
-		x, y := Generation(a).encode(), Generation(b).encode()
-		if decodeGeneration(x) != Generation(a) || (bytes.Compare(x, y) < 0) != (a < b) {
+		x, y := sealGenerations(Generation(a)), sealGenerations(Generation(b))
+		if must(openGenerations(x))[0] != Generation(a) || (bytes.Compare(x, y) < 0) != (a < b) {
 			t.Fatalf("%d and %d are stored as %x and %x", a, b, x, y)
 		}
 	})

@@ -83,8 +83,8 @@ func (c *Cluster) bind(ctx context.Context) error {
 			}
 			txn.Then = []catalog.Op{
 				catalog.Put(IdentityKey, encodeIdentity(Identity{ID: newID()}, level.Newest)),
-				catalog.Put(generationKey, Generation(1).encode()),
-				catalog.Put(horizonKey, Generation(0).encode()),
+				catalog.Put(generationKey, sealGenerations(1, 0)),
+				catalog.Put(horizonKey, sealGenerations(0, 1)),
 				catalog.Delete(catalog.Key(SealKey)), // there was nothing to lose
 			}
 		} else {

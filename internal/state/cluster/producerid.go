@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -13,6 +14,11 @@ import (
 
 // The counter is outside the cluster's prefix, which every node watches.
 const producerCounterKey = "producer-ids"
+
+var counterKeys = twins{producerCounterKey, producerCounterKey + "-copy"}
+
+// CounterKeys hold the counter of producer ids.
+var CounterKeys = counterKeys.ranges()
 
 // Entries store differences between producer ids, and cold producers are
 // skipped by their range, so ids should be dense and in time order. Hence a
@@ -83,7 +89,7 @@ func (p *ProducerIDs) take(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		first, revision, err := p.cluster.readProducerCounter(ctx)
+		first, unchanged, err := p.cluster.readProducerCounter(ctx)
 		if err != nil {
 			return err
 		}
@@ -91,8 +97,8 @@ func (p *ProducerIDs) take(ctx context.Context) error {
 			return errNoMoreIDs
 		}
 		_, err = p.cluster.CommitIn(ctx, era, NoObjects, catalog.Txn{
-			If:   []catalog.Cond{catalog.Unchanged(producerCounterKey, revision)},
-			Then: []catalog.Op{catalog.Put(producerCounterKey, counterFormat.Marshal(first+p.size))},
+			If:   []catalog.Cond{unchanged},
+			Then: counterKeys.put(counterFormat.Marshal(first + p.size)),
 		})
 		if err == nil {
 			p.next, p.end, p.taken = first, first+p.size, time.Now()
@@ -113,7 +119,7 @@ func (c *Cluster) skipProducerIDs(ctx context.Context) ([]catalog.Op, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return []catalog.Op{catalog.Put(producerCounterKey, counterFormat.Marshal(first+idsSkippedByEra))}, nil
+	return counterKeys.put(counterFormat.Marshal(first + idsSkippedByEra)), nil
 }
 
 // NextProducerID returns an id above all that have been handed out. Nodes go on
@@ -132,11 +138,17 @@ func (id Identity) FirstProducerID() record.ProducerID {
 	return record.ProducerID(id.Epoch) << idEpochShift
 }
 
-func (c *Cluster) readProducerCounter(ctx context.Context) (first int64, _ catalog.Revision, _ error) {
-	item, err := catalog.Get(ctx, c.Catalog(), producerCounterKey)
+func (c *Cluster) readProducerCounter(ctx context.Context) (first int64, unchanged catalog.Cond, _ error) {
+	view, err := c.Catalog().Read(ctx, catalog.Latest, CounterKeys...)
+	if err != nil {
+		return 0, catalog.Cond{}, err
+	}
+	items := slices.Concat(view.Ranges...)
+	c.reportDamage(items)
+	item, err := counterKeys.in(items)
 	if err != nil || item.Revision == 0 {
-		return 1, 0, err
+		return 1, catalog.Unchanged(producerCounterKey, 0), err
 	}
 	err = counterFormat.Unmarshal(item.Value, &first)
-	return first, item.Revision, err
+	return first, catalog.Unchanged(item.Key, item.Revision), err
 }

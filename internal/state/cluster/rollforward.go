@@ -176,7 +176,7 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 }
 
 // verifyGeneration stops a node whose watch has told it of a later one than the catalog has. The fence would refuse
-// all its writes, those that clear a lapse too. It seals nothing, since a generation has no checksum.
+// all its writes, those that clear a lapse too. It seals nothing, since damage also reads as zero.
 func (c *Cluster) verifyGeneration(known, read Generation) error {
 	if read >= known {
 		return nil
@@ -194,7 +194,7 @@ func (c *Cluster) nobodyCanAnswer(keys eraKeys) bool {
 
 var eraRanges = []catalog.Range{
 	catalog.Key(EraKey), catalog.Key(rollingKey), catalog.Key(questionKey), catalog.Key(answerKey), catalog.Key(stampKey),
-	catalog.Key(MoveKey), catalog.Key(SealKey), catalog.Key(IncarnationKey), catalog.Key(IdentityKey), catalog.Key(generationKey),
+	catalog.Key(MoveKey), catalog.Key(SealKey), catalog.Key(IncarnationKey), catalog.Key(IdentityKey), catalog.Key(generationKey), catalog.Key(horizonKey),
 }
 
 func (c *Cluster) readEraKeys(ctx context.Context) (eraKeys, catalog.Revision, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -14,7 +15,10 @@ import (
 // upgradeKey holds the last Upgrade. A cluster that was founded at the newest level has none.
 const upgradeKey = prefix + "upgrade"
 
-var upgradeFormat = envelope.Format{Tag: "UP", Version: 1}
+var (
+	upgradeKeys   = twins{upgradeKey, upgradeKey + "-copy"}
+	upgradeFormat = envelope.Format{Tag: "UP", Version: 1}
+)
 
 // ErrNeedsUpgrade means that the cluster's data is of an earlier release, and has not
 // been migrated. Nothing was changed.
@@ -44,17 +48,28 @@ type Upgrade struct {
 	KeepID bool `json:"KeepID,omitempty"`
 }
 
-// decodeUpgrade takes an absent record for one that is Done. So it does a damaged one: that
-// is far more likely to be old than to be a migration's, and must not stop a cluster for good.
-func decodeUpgrade(item catalog.Item) Upgrade {
-	var u Upgrade
-	if item.Revision == 0 || upgradeFormat.Unmarshal(item.Value, &u) != nil {
-		return Upgrade{Stage: Done}
+// upgradeIn finds the record among items of Keys, and takes an absent one for Done.
+func upgradeIn(items []catalog.Item) (u Upgrade, _ error) {
+	item, err := upgradeKeys.in(items)
+	switch {
+	case err != nil:
+		return Upgrade{}, err
+	case item.Revision == 0:
+		return Upgrade{Stage: Done}, nil
 	}
-	return u
+	err = upgradeFormat.Unmarshal(item.Value, &u)
+	return u, err
 }
 
-func (u Upgrade) put() catalog.Op { return catalog.Put(upgradeKey, upgradeFormat.Marshal(u)) }
+// Next returns the record with which the migration from a level begins, after u. It takes over the steps that u has left undone.
+func (u Upgrade) Next(from level.Level, nowMs int64) Upgrade {
+	if u.Stage != Done {
+		from = min(from, u.From)
+	}
+	return Upgrade{From: from, Stage: Paused, BeganMs: nowMs, KeepID: u.KeepID}
+}
+
+func (u Upgrade) put() []catalog.Op { return upgradeKeys.put(upgradeFormat.Marshal(u)) }
 
 // upgrading is what a member knows of the Upgrade.
 type upgrading struct {
@@ -66,8 +81,11 @@ type upgrading struct {
 	asRead atomic.Pointer[catalog.Cond]
 }
 
-func (u *upgrading) observe(item catalog.Item) {
-	record := decodeUpgrade(item)
+func (u *upgrading) observe(items []catalog.Item) {
+	record, err := upgradeIn(items)
+	if err != nil {
+		return // what was known stands, and nobody else can join
+	}
 	u.paused.Store(record.Stage == Paused)
 	u.keepsID.Store(record.KeepID)
 }
@@ -87,15 +105,18 @@ type Progress struct {
 
 // ReadProgress reads it, and does not ask whether the catalog is its bucket's own.
 func ReadProgress(ctx context.Context, cat catalog.Reader) (Progress, error) {
-	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(upgradeKey), catalog.Key(SealKey))
+	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(upgradeKey), catalog.Key(SealKey), catalog.Key(upgradeKeys[1]))
 	if err != nil {
 		return Progress{}, err
 	}
 	identity, record, seal := view.First(0), view.First(1), view.First(2)
-	p := Progress{Upgrade: decodeUpgrade(record), Sealed: seal.Revision != 0, revision: record.Revision}
+	p := Progress{Sealed: seal.Revision != 0, revision: record.Revision}
 	if identity.Revision != 0 {
-		p.Level, err = DecodeLevel(identity)
+		if p.Level, err = DecodeLevel(identity); err != nil {
+			return p, err
+		}
 	}
+	p.Upgrade, err = upgradeIn(slices.Concat(view.Ranges...))
 	return p, err
 }
 
@@ -136,36 +157,26 @@ func (c *Cluster) ReadUpgrade(ctx context.Context) (Progress, error) {
 // release, and stores u in the same commit. After any error, ReadUpgrade tells what became of it.
 func (c *Cluster) BeginUpgrade(ctx context.Context, u Upgrade) error {
 	raise := catalog.Put(IdentityKey, encodeIdentity(c.identity, level.Newest))
-	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{raise, u.put()}})
+	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: append(u.put(), raise)})
 	return err
 }
 
 // SetUpgrade replaces the Upgrade that ReadUpgrade last returned.
 func (c *Cluster) SetUpgrade(ctx context.Context, u Upgrade) error {
-	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{u.put()}})
+	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: u.put()})
 	return err
 }
 
 // Inherit has the new catalog go on from the items of Keys in the image that it is built from.
 // If an earlier release stored that, the catalog needs the migration once it is accepted.
 func (e Epoch) Inherit(items []catalog.Item, nowMs int64) error {
-	var identity, record catalog.Item
-	for _, item := range items {
-		switch item.Key {
-		case IdentityKey:
-			identity = item
-		case upgradeKey:
-			record = item
-		}
-	}
-	from, err := DecodeLevel(identity)
-	switch {
-	case err != nil:
+	from, err := DecodeLevel(itemIn(items, IdentityKey))
+	if err != nil {
 		return err
-	case from < level.Newest:
-		*e.upgrade = Upgrade{From: from, Stage: Paused, BeganMs: nowMs}
-	default:
-		*e.upgrade = decodeUpgrade(record)
 	}
-	return nil
+	*e.upgrade, err = upgradeIn(items)
+	if err == nil && from < level.Newest {
+		*e.upgrade = e.upgrade.Next(from, nowMs)
+	}
+	return err
 }

@@ -130,8 +130,8 @@ func FuzzAnUpgradeSurvivesBeingWrittenAgain(f *testing.F) {
 	f.Add([]byte(`{"From":1,"Stage":"paused","BeganMs":5,"KeepID":true}`))
 	f.Add([]byte(`{"From":256}`))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		u := decodeUpgrade(catalog.Item{Revision: 1, Value: upgradeFormat.Seal(payload)})
-		if again := decodeUpgrade(catalog.Item{Revision: 1, Value: upgradeFormat.Marshal(u)}); again != u {
+		u, _ := upgradeIn([]catalog.Item{{Key: upgradeKey, Revision: 1, Value: upgradeFormat.Seal(payload)}})
+		if again := must(upgradeIn([]catalog.Item{{Key: upgradeKey, Revision: 1, Value: upgradeFormat.Marshal(u)}})); again != u {
 			t.Errorf("%+v became %+v", u, again)
 		}
 	})

@@ -35,3 +35,8 @@ func checkTombstone(item catalog.Item) error {
 	}
 	return tombstoneFormat.Unmarshal(item.Value, new(tombstone))
 }
+
+// BlankTombstone returns the write that replaces a damaged one of TombstoneKeys. Only their revisions count.
+func BlankTombstone(key string) catalog.Op {
+	return catalog.Put(key, tombstoneFormat.Marshal(tombstone{}))
+}

@@ -13,7 +13,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestABandIsTrimmedWhileOneLanesProducersAreMissingAndTheyComeBackWhole(t *testing.T) {
@@ -187,13 +186,4 @@ func TestAnUpgradeKeepsPositionsOffsetsAndProducers(t *testing.T) {
 	if found, err := r.trace(t, s, Batch{Producer: 1, Sequence: 1, Count: 1}); found.Offset != 1 || err != nil {
 		t.Errorf("a batch from before the upgrade is at %+v, with %v", found, err)
 	}
-}
-
-func TestABandIsTrimmedThoughOneLanesCheckpointKeyIsDamaged(t *testing.T) {
-	r := newRig()
-	r.sendOnes(r.load(), 0, 0, 2)
-	must(r.catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(ID(rigLane).checkpointKey(), []byte("?"))}}))
-	r.writeOther(10)
-	_, _, err := r.StageBand(ctx, must(r.ReadBand(ctx, rigBand)), new([BandLanes]Staged), r.name)
-	knownbug.Shows(t, err)
 }

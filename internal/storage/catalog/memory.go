@@ -44,6 +44,20 @@ func (m *Memory) Compact() {
 	m.history = nil
 }
 
+// FlipBit damages a key's value as a disk would: it keeps its revision, and no watch hears of it.
+// bit counts from the value's first, and wraps around. The value must not be empty.
+func (m *Memory) FlipBit(key string, bit int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	stored := m.within(Key(key))
+	for i, item := range stored {
+		damaged := *item
+		damaged.Value = cloneValue(item.Value)
+		damaged.Value[bit/8%len(item.Value)] ^= 1 << (bit % 8)
+		stored[i] = &damaged
+	}
+}
+
 // Read implements Catalog.
 func (m *Memory) Read(ctx context.Context, at Revision, ranges ...Range) (View, error) {
 	if err := ctx.Err(); err != nil {

@@ -154,6 +154,7 @@ func (t *tenure) beginCheckpoint() {
 		}
 		return func() {
 			if err != nil {
+				t.b.reportIfDamage(err)
 				t.endCheckpoint(err)
 				return
 			}

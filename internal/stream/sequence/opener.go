@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -107,11 +108,19 @@ func (b *band) fail(err error) {
 		return
 	}
 	b.takeover.failed(err)
+	b.reportIfDamage(err)
 	switch {
 	case errors.Is(err, errLostRace):
 		b.s.metrics.conflicts.Inc()
 	case !errors.Is(err, context.Canceled) && !errors.Is(err, cluster.ErrEraOver):
 		b.s.warn("cannot become a band's sequencer; will retry", "band", b.id, "error", err)
+	}
+}
+
+// reportIfDamage has an entry or a checkpoint put back, since the band gets no new sequencer and is not trimmed without it.
+func (b *band) reportIfDamage(err error) {
+	if errors.Is(err, envelope.ErrCorrupt) && b.s.cfg.Damaged != nil {
+		b.s.cfg.Damaged(b.id.FirstLane())
 	}
 }
 

@@ -57,7 +57,7 @@ type Config struct {
 	Hint func(lane.Band) int32
 	// Committed, if set, is told of each entry that this sequencer commits. It must not wait.
 	Committed func(*lane.BandEntry)
-	// Damaged, if set, is told of a lane whose stored producers are missing or wrong. It must not wait.
+	// Damaged, if set, is told of a lane whose entries or stored producers are missing or wrong. It must not wait.
 	Damaged func(lane.ID)
 
 	// CheckpointEntries is the most entries between two checkpoints of a band, unless it has many producers.

@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/claims"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// A Damaged is a catalog's item whose value fails its check.
+type Damaged struct {
+	catalog.Item
+	Err error // names the key
+}
+
+// FindDamage checks every value in some ranges of OwnKeys, a page at a time. The result is in key order.
+func FindDamage(ctx context.Context, cat catalog.Reader, ranges ...catalog.Range) (damaged []Damaged, _ error) {
+	err := readPages(ctx, cat, catalog.Latest, slices.Clone(ranges), func(item catalog.Item) error {
+		if err := check(item); err != nil {
+			damaged = append(damaged, Damaged{item, err})
+		}
+		return nil
+	})
+	slices.SortFunc(damaged, func(a, b Damaged) int { return byKey(a.Item, b.Item) })
+	return damaged, err
+}
+
+// Originals returns, by key, what was written to those of FindDamage's items that the bucket has.
+// An older value will not do: it may lack partitions or a denial, or name what has been swept.
+func Originals(ctx context.Context, c *cluster.Cluster, store objstore.Store, damaged []Damaged) (map[string][]byte, error) {
+	originals := map[string][]byte{}
+	for _, family := range recorded {
+		wanted := slices.DeleteFunc(slices.Clone(damaged), func(d Damaged) bool { return !family.Contains(d.Key) || within(unrecorded, d.Key) })
+		if err := findInImages(ctx, c.Identity(), store, wanted, originals); err != nil {
+			return nil, err
+		}
+	}
+	unimaged := slices.DeleteFunc(slices.Clone(damaged), func(d Damaged) bool { return !entryKeys.Contains(d.Key) || originals[d.Key] != nil })
+	return originals, findInClaims(ctx, c, store, unimaged, originals)
+}
+
+func findInImages(ctx context.Context, id cluster.Identity, store objstore.Store, wanted []Damaged, originals map[string][]byte) error {
+	if len(wanted) == 0 {
+		return nil
+	}
+	all, err := list(ctx, store)
+	if err != nil {
+		return err
+	}
+	images := Found{store: store, sources: slices.DeleteFunc(all, func(s source) bool { return s.epoch != id.Epoch })}
+	keys := catalog.Range{Start: wanted[0].Key, End: wanted[len(wanted)-1].Key + "\x00"}
+	return images.walk(ctx, keys, func(past catalog.Item) error {
+		i, isWanted := slices.BinarySearchFunc(wanted, past, func(d Damaged, past catalog.Item) int { return byKey(d.Item, past) })
+		if isWanted && check(past) == nil && isOriginal(past, wanted[i].Item) {
+			originals[past.Key] = slices.Clone(past.Value)
+		}
+		return nil
+	})
+}
+
+func isOriginal(past, damaged catalog.Item) bool {
+	// This finds a value that was written again as it was, as by an earlier repair.
+	if envelope.HasChecksumOf(damaged.Value, past.Value) {
+		return true
+	}
+	if !entryKeys.Contains(past.Key) && !laneEntryKeys.Contains(past.Key) {
+		return past.Revision == damaged.Revision
+	}
+	// An entry never changes, but backups store some without their producers.
+	e, err := decodeStored(past)
+	isWhole := err == nil && (!e.hasOffsets || !bytes.Equal(e.forReading(), past.Value))
+	return isWhole || envelope.IsRemainsOf(damaged.Value, past.Value)
+}
+
+// findInClaims is for entries that were damaged before an Image had them. The sweep keeps their segments.
+func findInClaims(ctx context.Context, c *cluster.Cluster, store objstore.Store, wanted []Damaged, originals map[string][]byte) error {
+	if len(wanted) == 0 {
+		return nil
+	}
+	item, err := catalog.Get(ctx, c.Catalog(), entriesCursorKey)
+	if err != nil {
+		return err
+	}
+	imaged, err := entriesCursorIn(item, c.Identity().Epoch)
+	if err != nil {
+		return err
+	}
+	remains := map[string][]byte{}
+	for _, d := range wanted {
+		remains[d.Key] = d.Value
+	}
+	found, err := claims.Between(ctx, store, imaged.Horizon, cluster.NoObjects, func(e *lane.BandEntry) bool {
+		_, isWanted := remains[e.Band.Key(e.Position)]
+		return isWanted
+	})
+	if err != nil {
+		return err
+	}
+	for _, claim := range found {
+		key := claim.Band.Key(claim.Position)
+		// Not every claim was committed. A term commits its own in order, so the next entry may prove this one.
+		item, err := catalog.Get(ctx, c.Catalog(), claim.Band.Key(claim.Position+1))
+		if err != nil {
+			return err
+		}
+		if next, err := lane.DecodeBandItem(item); err == nil && next.Era == claim.Era && next.Term == claim.Term {
+			originals[key] = claim.Encode()
+		}
+		// So does what is left of the entry, which may have named any copy of the segment.
+		for number := range uint8(segment.Copies) {
+			if envelope.IsRemainsOf(remains[key], claim.WithCopy(number).Encode()) {
+				originals[key] = claim.WithCopy(number).Encode()
+				break
+			}
+		}
+	}
+	return nil
+}
