@@ -36,4 +36,3 @@ In one whole run the load was over 200, and the host took half of the cores. The
 - In the work that is set aside, a lost zone took about 70 s, a capped link delayed everybody, and by reading an old broker that sleeps through an upgrade and a restore can give a stale end. Today's code may do the same.
 - A broker that was out of the routing for under two seconds [forgets that](bug-a-broker-removes-the-evidence-of-its-absence.md), if all the others also leave before it is back.
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
-- `TARN_FROM`, which is meant for `tarn schema import`, also sets `--from` of `consume` and `restore`, whose errors then print its password.

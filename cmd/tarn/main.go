@@ -64,6 +64,7 @@ func main() {
 		kong.Name("tarn"),
 		kong.Description("Tarn keeps one copy of each event, which is both a Kafka stream and an Iceberg table."),
 		kong.DefaultEnvars("TARN"),
+		keepRegistryForImport(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ExplicitGroups([]kong.Group{
 			{Key: "local", Title: "A local cluster:"},

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
+	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/internal/cli/client"
@@ -49,6 +52,23 @@ func (c *schemaCmd) registry() (address string, _ login.Login, _ error) {
 
 type schemaImportCmd struct {
 	From string `required:"" placeholder:"URL" help:"The other registry. If it needs a login, set TARN_FROM to https://USER:PASSWORD@HOST:PORT instead."`
+}
+
+// keepRegistryForImport takes a URL out of TARN_FROM, and gives it to `schema import` alone. The variable also
+// sets --from of other commands, which take no URL, and would quote it with its password as they refuse it.
+func keepRegistryForImport() kong.Option {
+	const variable = "TARN_FROM"
+	address := os.Getenv(variable)
+	if !strings.Contains(address, "://") {
+		return kong.Resolvers()
+	}
+	_ = os.Unsetenv(variable) // it fails only for a malformed name
+	return kong.Resolvers(kong.ResolverFunc(func(parsed *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, _ error) {
+		if flag.Name == "from" && parsed.Command() == "schema import" {
+			value = address
+		}
+		return value, nil
+	}))
 }
 
 func (c *schemaImportCmd) Run(ctx context.Context, registry *sr.Client) error {
