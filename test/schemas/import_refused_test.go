@@ -55,7 +55,7 @@ func TestAnIDThatAnImportRefusedGoesToNoOtherSchema(t *testing.T) {
 	registry, err := sr.NewClient(sr.URLs(c.Info().Registry))
 	harness.Must(t, err)
 	id, err := registry.RegisterSchema(t.Context(), "refunds-value", sr.Schema{Schema: orderWith("refund", `"long"`)}, -1, -1)
-	if err != nil || id != 3 {
+	if err != nil || id != 1_000_003 {
 		t.Fatalf("a new schema got the id %d and %v, though copied events carry 2", id, err)
 	}
 	// Without its rules, the version can still come in under its id.
@@ -70,5 +70,32 @@ func TestAnImportCanBeRepeatedThoughTwoVersionsDifferOnlyInSpelling(t *testing.T
 		if said := c.Run("schema", "import", "--from", old); said != want {
 			t.Errorf("it said %q, want %q", said, want)
 		}
+	}
+}
+
+func TestTheRegistryInTheImportsVariableReachesNoOtherCommand(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	c.CreateTopic("orders", 1)
+	info := c.Info()
+	run := func(from string, args ...string) (string, error) {
+		command := c.Command(args...)
+		command.Env = append(command.Env, "TARN_FROM="+from, "TARN_S3_ACCESS_KEY="+info.S3.AccessKey, "TARN_S3_SECRET_KEY="+info.S3.SecretKey)
+		said, err := command.CombinedOutput()
+		return string(said), err
+	}
+	old := strings.Replace(serveVersions(t, map[string]any{"schema": orderWith("id", `"long"`)}), "://", "://ada:sesame@", 1)
+
+	if said, err := run(old, "schema", "import"); err != nil || said != "imported 1 versions\n" {
+		t.Errorf("the import gave %v: %s", err, said)
+	}
+	if said, err := run(old, "consume", "orders", "--exit"); err != nil {
+		t.Errorf("consuming gave %v: %s", err, said)
+	}
+	if said, _ := run(old, "restore", "--accept", "no-such-token", "--catalog", info.Catalog[0], "--s3-endpoint", info.S3.Endpoints[0]); strings.Contains(said, "sesame") {
+		t.Errorf("a restore said: %s", said)
+	}
+	if said, err := run("nowhere", "consume", "orders", "--exit"); err == nil || !strings.Contains(said, "nowhere") {
+		t.Errorf("any other value should still set --from, and consuming gave %v: %s", err, said)
 	}
 }

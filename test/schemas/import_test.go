@@ -90,3 +90,35 @@ func TestImportNamesAVersionWhoseIDIsTakenAndCopiesTheRest(t *testing.T) {
 	}
 	s.register(s.new, "after", "int") // which import mode would refuse
 }
+
+func TestImportTakesNoDeletedVersionOnTrust(t *testing.T) {
+	s := newImportScene(t)
+	s.register(s.old, "clashing", "int")
+	s.register(s.new, "clashing", "string")
+	s.register(s.old, "same", "int")
+	s.register(s.new, "same", "int")
+	for _, subject := range []string{"clashing", "same"} {
+		harness.Must(t, s.new.DeleteSchema(t.Context(), subject, 1, sr.SoftDelete))
+	}
+	harness.Must(t, s.old.DeleteSchema(t.Context(), "clashing", 1, sr.SoftDelete))
+
+	said, err := s.tarn.Command("schema", "import", "--from", s.oldURL).CombinedOutput()
+	for _, want := range []string{"subject clashing, version 1: id 1 belongs to another schema", "subject same, version 1: it is live"} {
+		if err == nil || !strings.Contains(string(said), want) {
+			t.Errorf("want %q; it ended with %v, and said: %s", want, err, said)
+		}
+	}
+}
+
+func TestImportKeepsAPermanentlyDeletedVersionsIDFromNewSchemas(t *testing.T) {
+	s, ctx := newImportScene(t), t.Context()
+	s.register(s.old, "kept", "int")
+	s.register(s.old, "undone", "int")
+	harness.Must(t, s.old.DeleteSchema(ctx, "undone", 1, sr.SoftDelete), s.old.DeleteSchema(ctx, "undone", 1, sr.HardDelete))
+	s.tarn.Run("schema", "import", "--from", s.oldURL)
+
+	s.register(s.new, "later", "int")
+	if later, err := s.new.SchemaByVersion(ctx, "later", 1); later.ID <= 2 {
+		t.Errorf("a new schema got the id %d and %v, though copied events carry 2", later.ID, err)
+	}
+}

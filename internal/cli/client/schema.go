@@ -6,11 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/sr"
 )
+
+// unlistedIDs is more ids than a registry has given out beyond the highest that it lists. No request tells how many
+// those are: their versions were deleted permanently, and events may still carry them.
+const unlistedIDs = 1_000_000
 
 // A schemaVersion is one version of a subject. Events may still carry the id of one that is deleted.
 type schemaVersion struct {
@@ -59,6 +64,7 @@ func beginImport(ctx context.Context, to *sr.Client, wanted schemaVersions) erro
 	for _, v := range wanted {
 		lastID = max(lastID, v.ID)
 	}
+	lastID += min(unlistedIDs, (math.MaxInt32-lastID)/2) // an id has 31 bits, and new schemas need some
 	return to.Do(sr.WithParams(ctx, sr.Force), http.MethodPut, "/mode", map[string]any{"mode": sr.ModeImport, "lastId": lastID}, nil)
 }
 
@@ -130,8 +136,13 @@ func (im *schemaImporter) add(ctx context.Context, v schemaVersion) {
 		im.fail(v, fmt.Errorf("it has the id %d, and Tarn has such a version with the id %d", v.ID, here.ID))
 		return
 	}
-	// A live one is registered again, which fails if its id has another schema here.
-	if !here.deleted {
+	if here.deleted {
+		if err := im.checkDeleted(ctx, v, here); err != nil {
+			im.fail(v, err)
+			return
+		}
+	} else {
+		// A live one is registered again, which fails if its id has another schema here.
 		im.deleteTwins(ctx, v)
 		if _, err := im.to.RegisterSchema(ctx, v.Subject, v.Schema, v.ID, v.Version); err != nil {
 			im.fail(v, err)
@@ -140,6 +151,26 @@ func (im *schemaImporter) add(ctx context.Context, v schemaVersion) {
 		im.present[v.key()] = schemaVersion{SubjectSchema: v.SubjectSchema}
 	}
 	im.order = append(im.order, v)
+}
+
+// checkDeleted fails unless a version that Tarn has deleted is the same schema as v, and v is deleted too.
+func (im *schemaImporter) checkDeleted(ctx context.Context, v, here schemaVersion) error {
+	// The texts may be two spellings of one schema. Tarn then finds the same version by each.
+	ctx = sr.WithParams(ctx, sr.ShowDeleted)
+	ours, err := im.to.LookupSchema(ctx, v.Subject, here.Schema)
+	if err != nil {
+		return err
+	}
+	theirs, err := im.to.LookupSchema(ctx, v.Subject, v.Schema)
+	switch {
+	case err != nil && !isNotFound(err):
+		return err
+	case err != nil || theirs.Version != ours.Version:
+		return fmt.Errorf("id %d belongs to another schema, though Tarn has deleted its version", v.ID)
+	case !v.deleted:
+		return errors.New("it is live in the other registry, and deleted in Tarn's")
+	}
+	return nil
 }
 
 // deleteTwins is for a schema that was deleted and registered again. While its earlier version is live, it gets no other.
