@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -25,6 +26,13 @@ const maxLayoutTries = 8
 // wholeSlack is how long after table.columns=none events still get their cells. It covers
 // brokers' clocks that are ahead of this node's, and the time that storing the layout takes.
 const wholeSlack = time.Minute
+
+// privateVersions is the room in which a private layout's version skips ahead, so that no engine
+// meets two schemas of one id. No stored layout gets that far, and twice as many still fit an id.
+const privateVersions = 400_000
+
+// ErrLayoutRefused means that a layout has to grow, and the catalog takes no such write.
+var ErrLayoutRefused = errors.New("the table's new columns cannot be stored")
 
 // Schemas is the schema registry, as folding sees it.
 type Schemas interface {
@@ -58,18 +66,27 @@ func (l Layouts) Sync(ctx context.Context) error {
 // Current returns the layout for a table's next files, as a Grower. It is in the
 // catalog by then, so a commit that sees such a file sees the layout too.
 func (l Layouts) Current(ctx context.Context, t *topic.Topic, table *index.Table) (*Grower, error) {
-	g := &Grower{
-		layouts: l, growing: make(chan struct{}, 1),
-		table: &index.Table{ID: t.ID, Layout: table.Layout, LayoutRevision: table.LayoutRevision},
-	}
-	if l.Schemas == nil {
-		return g, nil
-	}
-	g.infers = t.Config.TableColumns() == topic.ColumnsAuto
-	if _, err := g.Grow(ctx, new(shred.Survey)); err != nil {
+	g := l.newGrower(t, table)
+	if err := g.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	return g, nil
+}
+
+// Private returns a Grower that stores nothing, for queries while the catalog is read-only or full.
+// Its field ids may get other meanings later, so its files must never join the table, or another Grower's.
+func (l Layouts) Private(t *topic.Topic, table *index.Table) *Grower {
+	g := l.newGrower(t, table)
+	g.private = true
+	g.table.Layout.Version += privateVersions + rand.IntN(privateVersions)
+	return g
+}
+
+func (l Layouts) newGrower(t *topic.Topic, table *index.Table) *Grower {
+	return &Grower{
+		layouts: l, growing: make(chan struct{}, 1), infers: t.Config.TableColumns() == topic.ColumnsAuto,
+		table: &index.Table{ID: t.ID, Layout: table.Layout, LayoutRevision: table.LayoutRevision},
+	}
 }
 
 // grown returns old as t's settings, its schemas and a survey would have it.
@@ -123,6 +140,7 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 type Grower struct {
 	layouts Layouts
 	infers  bool // the topic wants inferred columns
+	private bool // see Layouts.Private
 
 	// growing is a lock that is held across the catalog's calls. Waiting for a
 	// Mutex could not be cancelled, and would stop a simulation's clock.
@@ -137,6 +155,25 @@ func (g *Grower) Layout() tablefile.Layout {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.table.Layout
+}
+
+// BeganWith reports whether a private Grower has grown from the layout that a table has. g may be nil.
+func (g *Grower) BeganWith(table *index.Table) bool {
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.table.LayoutRevision == table.LayoutRevision
+}
+
+// CatchUp gives the layout the topic's settings, and the schemas that Layouts.Sync has learned of.
+func (g *Grower) CatchUp(ctx context.Context) error {
+	if g.layouts.Schemas == nil {
+		return nil
+	}
+	_, err := g.Grow(ctx, new(shred.Survey))
+	return err
 }
 
 // NewSurvey returns one for a Writer to fill, or nil if no event can add a column.
@@ -164,6 +201,9 @@ func (g *Grower) Grow(ctx context.Context, survey *shred.Survey) (tablefile.Layo
 		if err == nil {
 			return g.table.Layout, nil
 		}
+		if errors.Is(err, cluster.ErrReadOnly) || try == maxLayoutTries && errors.Is(err, catalog.ErrUnknown) {
+			return tablefile.Layout{}, fmt.Errorf("%w: %w", ErrLayoutRefused, err)
+		}
 		if try == maxLayoutTries || errors.Is(err, topic.ErrNotFound) {
 			return tablefile.Layout{}, fmt.Errorf("growing the table's layout: %w", err)
 		}
@@ -187,8 +227,7 @@ func (g *Grower) commit(ctx context.Context, survey *shred.Survey) error {
 		return topic.ErrNotFound
 	}
 	next := l.grown(t, g.table.Layout, survey)
-	// A restored cluster must answer queries while it takes no writes.
-	if next.Version == g.table.Layout.Version || l.Cluster.ReadOnly() {
+	if next.Version == g.table.Layout.Version {
 		return nil
 	}
 	switch err := l.Room.admit(ctx, set, t, len(envelope.JSON(next))); {
@@ -199,6 +238,10 @@ func (g *Grower) commit(ctx context.Context, survey *shred.Survey) error {
 		}
 	case err != nil:
 		return err
+	}
+	if g.private {
+		g.set(next, g.table.LayoutRevision)
+		return nil
 	}
 	txn := g.table.SetLayout(next)
 	// Or a node that has not heard of a new table.columns would set the old one again.

@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -46,10 +47,13 @@ func (l *Loader) now(ctx context.Context, id topic.ID) (*moment, error) {
 	return m, nil
 }
 
-// layout returns one that has every schema registered before the call.
-func (l *Loader) layout(ctx context.Context, t *topic.Topic, table *index.Table) (*fold.Grower, error) {
+// layout returns one that has every schema registered before the call. That is private, unless it is nil.
+func (l *Loader) layout(ctx context.Context, t *topic.Topic, table *index.Table, private *fold.Grower) (*fold.Grower, error) {
 	if err := l.layouts.Sync(ctx); err != nil {
 		return nil, err
+	}
+	if private != nil {
+		return private, private.CatchUp(ctx)
 	}
 	return l.layouts.Current(ctx, t, table)
 }
@@ -63,6 +67,20 @@ type committed struct {
 	last    Table
 	standIn answer // see loadEmpty and loadUpgraded
 	held    *holding
+	private *fold.Grower // of standIn, if the catalog has refused its layout
+}
+
+// nextLayout returns the layout that the table's next commit will have.
+func (c *committed) nextLayout(ctx context.Context, m *moment) (*fold.Grower, error) {
+	if !c.private.BeganWith(m.Table) {
+		c.private = nil
+	}
+	grower, err := c.layout(ctx, m.topic, m.Table, c.private)
+	if errors.Is(err, fold.ErrLayoutRefused) {
+		c.private = c.layouts.Private(m.topic, m.Table)
+		return c.layout(ctx, m.topic, m.Table, c.private)
+	}
+	return grower, err
 }
 
 func (c *committed) load(ctx context.Context) (Table, error) {
@@ -121,7 +139,7 @@ func (c *committed) loadUpgraded(ctx context.Context, root *index.Root) (Table, 
 	if err != nil {
 		return Table{}, err
 	}
-	grower, err := c.layout(ctx, m.topic, m.Table)
+	grower, err := c.nextLayout(ctx, m)
 	if err != nil {
 		return Table{}, err
 	}
@@ -164,7 +182,7 @@ func (c *committed) loadEmpty(ctx context.Context) (Table, error) {
 	if err != nil {
 		return Table{}, err
 	}
-	grower, err := c.layout(ctx, m.topic, m.Table)
+	grower, err := c.nextLayout(ctx, m)
 	if err != nil {
 		return Table{}, err
 	}

@@ -216,7 +216,7 @@ func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
 func (l *Loader) ask(ctx context.Context, address string, p *part) (*result, error) {
 	if address == "" {
 		l.parts.WithLabelValues("kept").Inc()
-		return l.foldPart(ctx, p)
+		return l.foldPart(ctx, p, nil)
 	}
 	l.parts.WithLabelValues("sent").Inc()
 	reply, err := l.cfg.Call(ctx, address, partFormat.Marshal(p))

@@ -221,10 +221,10 @@ func (l *Loader) observe(namespace string, start time.Time, err error) {
 func (l *Loader) open(id topic.ID) *views {
 	return l.shelf.open(id, func(v *views) {
 		c := &committed{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
-		u := &unions{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
+		u := &unions{Loader: l, id: id, callers: new(callers), held: &holding{shelf: l.shelf, of: v}}
 		v.committed = catalog.NewFresh(retrying(c.load))
 		v.union = catalog.NewFresh(retrying(u.load)).Overlapping(overlapAfter)
-		v.callers = &u.callers
+		v.callers = u.callers
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/table/fold"
+
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -22,12 +24,30 @@ type unions struct {
 	*Loader
 	id      topic.ID
 	held    *holding // counts what a load keeps
-	callers callers
+	callers *callers
+	// grower is set if these loads have a private layout, and must fold all their parts on this broker.
+	grower *fold.Grower
 
-	// mu guards these two, and each write to what a later load inherits of a union.
+	// mu guards these three, and each write to what a later load inherits of a union.
 	mu      sync.Mutex
 	newest  *union
 	running []*union // in the order in which they began
+	private *unions  // takes over while the layout that the tail needs is not stored
+}
+
+// privateFor returns the loads with a private layout that has grown from m's. If there are none,
+// it returns nil unless they are needed.
+func (us *unions) privateFor(m *moment, needed bool) *unions {
+	us.mu.Lock()
+	defer us.mu.Unlock()
+	if us.private != nil && !us.private.grower.BeganWith(m.Table) {
+		us.private = nil
+	}
+	if us.private == nil && needed {
+		us.private = &unions{Loader: us.Loader, id: us.id, held: us.held, callers: us.callers, grower: us.layouts.Private(m.topic, m.Table)}
+		us.newest = nil // held counts only one load
+	}
+	return us.private
 }
 
 // begin returns a new load, with its own copy of the last one's work so far.
@@ -72,7 +92,7 @@ type folding struct {
 }
 
 // get returns the earlier load's result, or else has the part folded.
-func (f *folding) get(ctx context.Context, fold func(part) (*result, error)) (_ *result, err error) {
+func (f *folding) get(ctx context.Context, foldPart func(part) (*result, error)) (_ *result, err error) {
 	defer close(f.done)
 	if f.earlier != nil {
 		select {
@@ -86,7 +106,7 @@ func (f *folding) get(ctx context.Context, fold func(part) (*result, error)) (_ 
 		return nil, ctx.Err()
 	}
 	if f.result == nil {
-		f.result, err = fold(*f.part)
+		f.result, err = foldPart(*f.part)
 	}
 	return f.result, err
 }

@@ -39,6 +39,17 @@ func (us *unions) load(ctx context.Context) (Table, error) {
 	if err != nil {
 		return Table{}, err
 	}
+	if private := us.privateFor(m, false); private != nil {
+		return private.answer(ctx, t)
+	}
+	table, err := us.answer(ctx, t)
+	if errors.Is(err, fold.ErrLayoutRefused) {
+		return us.privateFor(m, true).answer(ctx, t)
+	}
+	return table, err
+}
+
+func (us *unions) answer(ctx context.Context, t *tail) (Table, error) {
 	u := us.begin()
 	table, err := u.build(ctx, t)
 	us.end(u, err)
@@ -57,7 +68,7 @@ func (u *union) build(ctx context.Context, t *tail) (_ Table, err error) {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return u.cover(groupCtx, t) })
 	group.Go(func() (err error) {
-		grower, err = u.layout(groupCtx, m.topic, m.Table)
+		grower, err = u.layout(groupCtx, m.topic, m.Table, u.grower)
 		return err
 	})
 	if c.base.List != u.list {
@@ -129,6 +140,9 @@ func (u *union) cover(ctx context.Context, t *tail) error {
 		p.Topic = u.id
 		p.Generation = t.fence.Generation
 		p.User = u.callers.lightest(u.loads)
+		if u.grower != nil {
+			return u.foldPart(running, &p, u.grower)
+		}
 		return u.delegate(running, &p)
 	}
 	for _, f := range folds { // even after a failure, since a later load may be waiting to hear of each
@@ -227,7 +241,7 @@ func (u *union) layoutOfAll(ctx context.Context, t *tail, known tablefile.Layout
 	if newest <= known.Version {
 		return known, nil
 	}
-	grower, err := u.currentLayout(ctx, t.topic)
+	grower, err := u.currentLayout(ctx, t.topic, u.grower)
 	if err != nil {
 		return known, err
 	}

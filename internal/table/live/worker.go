@@ -63,7 +63,7 @@ func (l *Loader) Help(ctx context.Context, request []byte) ([]byte, error) {
 	if own := l.cfg.Cluster.Identity(); p.Cluster != own.ID || p.Epoch != own.Epoch {
 		return nil, errors.New("this broker is of another cluster, or of another epoch")
 	}
-	r, err := l.foldPart(ctx, p)
+	r, err := l.foldPart(ctx, p, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (l *Loader) Help(ctx context.Context, request []byte) ([]byte, error) {
 //
 // It reads the entries as they are now. If the table has got some of them meanwhile
 // they may be gone, and whoever asked then finds a gap among the pieces.
-func (l *Loader) foldPart(ctx context.Context, p *part) (*result, error) {
+func (l *Loader) foldPart(ctx context.Context, p *part, private *fold.Grower) (*result, error) {
 	ctx = objstore.Foreground(ctx)
 	q := &l.large
 	if p.Small {
@@ -92,7 +92,7 @@ func (l *Loader) foldPart(ctx context.Context, p *part) (*result, error) {
 	if err != nil {
 		return nil, err
 	}
-	grower := sync.OnceValues(func() (*fold.Grower, error) { return l.currentLayout(ctx, t) })
+	grower := sync.OnceValues(func() (*fold.Grower, error) { return l.currentLayout(ctx, t, private) })
 	r := new(result)
 	for rest := slices.Clone(p.Spans); len(rest) > 0; {
 		job := fold.Job{Topic: p.Topic, MaxExcess: p.MaxExcess}
@@ -155,8 +155,8 @@ func sharesByLane(t *topic.Topic) map[lane.ID]topic.Share {
 	return shares
 }
 
-// currentLayout returns one with every schema and column that the catalog had before the call.
-func (l *Loader) currentLayout(ctx context.Context, t *topic.Topic) (*fold.Grower, error) {
+// currentLayout returns one with every schema and column that the catalog had before the call, or else a private one.
+func (l *Loader) currentLayout(ctx context.Context, t *topic.Topic, private *fold.Grower) (*fold.Grower, error) {
 	view, err := l.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(index.LayoutKey(t.ID)))
 	if err != nil {
 		return nil, err
@@ -165,7 +165,7 @@ func (l *Loader) currentLayout(ctx context.Context, t *topic.Topic) (*fold.Growe
 	if err != nil {
 		return nil, err
 	}
-	return l.layout(ctx, t, table)
+	return l.layout(ctx, t, table, private)
 }
 
 // readPage returns the first entries of some spans, and what is left of the spans.
