@@ -23,6 +23,5 @@ Inference then bound the text to `zip_string`, and never related the two columns
 So does a name that had moved before the backup, since a file that the index lacks does not tell which refills it has had.
 
 **Still open,** from reading. If a later JSON Schema is lost with the catalog, new events can have its fields in `_kafka_extra`, with [an error](bug-derived-layout-leaves-columns-unbound.md), until it is registered again.
-A default whose backfill was under way at the loss has its name until its schema is related again.
 
 **Shown by** `TestARestoreFromAFileKeepsANameWhereItHadMovedThoughColumnsCameLater`, `TestARetypedFieldsNameIsNotOnItsOldColumnOnceTheLayoutIsLost` and `TestAColumnThatIsNewerThanTheBackupWaitsForRowsThatARestoreWroteAgain`.

@@ -19,7 +19,7 @@ Never using `zip_string` again would give an error to all old rows of a field th
 
 **The cost.** With such a pair of names, a repair reads on until a row uses the second, up to its bound of 1 GiB.
 
-**Still open.** Columns stay [unfilled](../docs/reference/known-issues/wrong-lost-layout-leaves-inferred-columns-unfilled.md) if inference had ended and no backup has the layout, and [shapes do not always tell](../docs/reference/known-issues/wrong-lost-layout-mixes-lookalike-fields.md). Storing the layout beside the files would end both.
+**Later.** [The rest](bug-derived-layout-and-its-last-gaps.md) was mended too.
 
 **Shown by** `TestAColumnThatIsNewerThanTheBackupIsFilledThoughInferenceEnds`, `TestAFieldKeepsItsTypeOnceTheLayoutIsLost`, `TestARowGetsAnErrorIfNothingFillsItsMembersColumn`,
 `TestAFieldThatLooksLikeAnothersSecondColumnStaysItselfOnceTheLayoutIsLost` and `TestARestoreFromAFileGivesNoFieldTheColumnOfAnother`.

@@ -21,3 +21,7 @@ and `CachingCatalog.loadTable` keeps whatever table it gets, without looking at 
 So Tarn could only refuse every client of Iceberg's Java library until it sends some header of ours, Trino and Flink on their defaults included.
 
 **Later.** An honest error was to be had after all: see [engines-that-answer-wrongly.md](engines-that-answer-wrongly.md).
+
+**Why `tables` gets no such error.** With the cache, a query that comes ten minutes after the load sends one request: a plan of the snapshot that it holds. Without the cache, so does a DataFrame that was defined ten minutes ago,
+or a statement whose second scan begins that late. Those are right, and are promised the grace period. So refusing the first refuses them too, and planning the present gives one statement two answers, as above.
+The first 80 s of `live` are the same case. A library before 1.11 sends no request at all.

@@ -66,7 +66,5 @@ Random histories, held against stock decoders in `live`, in `tables`, after each
 
 ## Still open
 
-- An engine that reads what old snapshots appended, as a stream that is behind does, takes the files from before a backfill under today's names. The catalog is not asked, and so cannot refuse.
-  Expiring the older snapshots when a name returns would turn that into an error (argued, not built). But it would also end every running stream that is some 15 s behind, whose answers are right, at each added default, and time travel with it.
+- A stream that is running keeps the old column. Other reads of older files [were mended later](bug-names-and-files-of-two-moments.md).
 - A Protobuf enum's number that was folded before any version named it stays digits, and a renamed symbol keeps its old name in old rows. Mending those would rewrite a table for each new symbol.
-- Between a repair that derives a lost layout and the compactor's next look at the table, columns have the names of their files.

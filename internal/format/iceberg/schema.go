@@ -22,6 +22,8 @@ type Schema struct {
 	// Filled is the version of the layout's newest shred.Gain that is done. Refilled is that of
 	// the newest shred.Refill that those have waited for. Engines see neither.
 	Filled, Refilled int
+	// Provisional says that the layout was derived from files, and is yet to be tied to the topic's schemas.
+	Provisional bool
 	// NestedFileNames is shred.Layout's.
 	NestedFileNames map[int]string
 }

@@ -67,6 +67,76 @@ func mayBeNoMember(c column.Column, siblings []column.Column) bool {
 	return mayBeMadeUp(c, siblings) || innermost(c).Kind == column.Struct || c.Name == bareName
 }
 
+// bindMembers has plain JSON fill those of l's Members that no JSON Schema fills. Inference may
+// have made them, and may have ended since, so that nothing else would.
+func (l *Layout) bindMembers() {
+	unfilled := setOf(l.Members)
+	l.Members = nil
+	for _, p := range l.Plans {
+		if p.Type == JSON {
+			p.Root.each(func(f *Field) { delete(unfilled, f.Column) })
+		}
+	}
+	if len(unfilled) == 0 || l.Inferred != nil {
+		return
+	}
+	root := &Field{Kind: column.Struct}
+	columns, drifted := l.withoutSecondColumns(l.Typed, unfilled)
+	l.bindOrphans(root, columns)
+	if root.keepOnly(unfilled) {
+		l.Inferred = root
+		l.Drifted = slices.Concat(l.Drifted, drifted)
+	}
+}
+
+// withoutSecondColumns leaves out the columns that some members got when their types changed.
+// It also returns the members for which that was no schema's doing.
+func (l Layout) withoutSecondColumns(columns []column.Column, members map[int]bool) (kept []column.Column, drifted []int) {
+	for _, c := range columns {
+		first := slices.IndexFunc(columns, func(first column.Column) bool {
+			return members[first.ID] && !first.Nested() && c.Name == first.Name+"_"+string(column.String)
+		})
+		if first >= 0 && c.Kind == column.String && l.isOrphan(c.ID) {
+			drifted = append(drifted, columns[first].ID)
+			continue
+		}
+		if !members[c.ID] && mayBeMadeUp(c, columns) && l.boundColumns()[c.ID] {
+			continue
+		}
+		var within []int
+		c.Children, within = l.withoutSecondColumns(c.Children, members)
+		kept = append(kept, c)
+		drifted = append(drifted, within...)
+	}
+	return kept, drifted
+}
+
+// keepOnly removes the members under f that lead to none of some columns. It reports whether f leads to any.
+func (f *Field) keepOnly(ids map[int]bool) bool {
+	if ids[f.Column] {
+		return true
+	}
+	needed := slices.DeleteFunc(slices.Clone(f.Fields), func(child *Field) bool { return !child.keepOnly(ids) })
+	if f.Kind == column.Struct {
+		f.Fields = needed
+	}
+	return len(needed) > 0
+}
+
+// HasOrphans reports whether l has a column of which only a lost layout could tell what it is for. Until the
+// topic's schemas are tied to that, nothing says whether older rows lack a default or a renamed field there.
+func (l Layout) HasOrphans() bool {
+	bound := l.boundColumns()
+	var isOrphan func(c column.Column) bool
+	isOrphan = func(c column.Column) bool {
+		if l.Made[c.ID] != "" || slices.Contains(l.Retired, c.ID) || c.Name == KeyColumn && len(l.Keys) > 0 {
+			return false
+		}
+		return !bound[c.ID] || slices.ContainsFunc(c.Children, isOrphan)
+	}
+	return slices.ContainsFunc(l.Typed, isOrphan)
+}
+
 // bindOrphans gives an inferred field a member for each column under it that a lost layout had one for, and
 // reports whether there were any. Left to inference, one event would guess the type again, or none would.
 func (l Layout) bindOrphans(f *Field, columns []column.Column) (bound bool) {

@@ -76,6 +76,8 @@ type Layout struct {
 	// Made has the field's name for each column that was made to take that, by id. No plan tells whose it is.
 	// A derived layout also has the columns that rows have shown to be a member's, under their own names.
 	Made map[int]string `json:"made,omitempty"`
+	// Members are the columns that rows have shown to be the JSON members of their names. Only a derived layout has any, until it is related.
+	Members []int `json:"members,omitempty"`
 
 	// Drifted are the inferred columns that many values did not fit, and Strays
 	// has the few such events of some others, by id: see drift.go.

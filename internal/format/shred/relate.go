@@ -108,6 +108,7 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 		l, changed = replan(l, len(old.Plans), schemas)
 		firstNew = 0
 	}
+	l.bindMembers()
 	changed = append(changed, l.reinstate()...)
 	l.noteAllowed(firstNew, schemas)
 	if l.Edition < plansEdition { // a later one is for Reviewed to raise

@@ -2,6 +2,7 @@ package shred
 
 import (
 	"encoding/json"
+	"regexp"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -13,6 +14,10 @@ type TextSurvey struct {
 	signs map[int]*textSigns // of each string column, by id
 	// named tells of each column that shapes use whether any renders its name, as that of a JSON member.
 	named map[int]bool
+	names map[int]string // of the columns, by id
+
+	// Partial is to be set if some of the table's rows were not added.
+	Partial bool
 }
 
 // textSigns are what rows have shown of one column.
@@ -29,10 +34,14 @@ func (v *TextSurvey) Add(vectors []column.Vector, shapes *column.Vector) {
 	if v.signs == nil {
 		v.signs = map[int]*textSigns{}
 		v.named = map[int]bool{}
+		v.names = map[int]string{}
 	}
 	var texts []*column.Vector
 	for i := range vectors {
 		cells := &vectors[i]
+		for n := cells.Leaf; n.Parent != nil; n = n.Parent {
+			v.names[n.ID] = n.Name
+		}
 		if cells.Leaf.ID < column.FirstTypedID || cells.Leaf.Kind != column.String {
 			continue
 		}
@@ -84,14 +93,16 @@ func (v *TextSurvey) addShape(shape []byte) {
 	if len(shape) == 0 || shape[0] != shapeVersion {
 		return
 	}
+	var before []byte // what the shape itself holds since the last value
 	for at := 1; at < len(shape); {
 		code, pre := op(shape[at]&opMask), prefix(shape[at]>>opBits)
 		at++
 		if code == opLiteral {
-			_, at = appendLiteral(nil, shape, at, uint32(pre))
+			before, at = appendLiteral(before, shape, at, uint32(pre))
 			continue
 		}
-		if pre == prefixByte {
+		if pre == prefixByte && at < len(shape) {
+			before = append(before, shape[at])
 			at++
 		}
 		if code == opBegin || code == opEnd {
@@ -103,12 +114,25 @@ func (v *TextSurvey) addShape(shape []byte) {
 			_, at = argumentAt(shape, at)
 		}
 		hasName := pre == prefixName || pre == prefixNextName || pre == prefixSpacedName || pre == prefixNextSpacedName
-		v.named[int(id)] = v.named[int(id)] || hasName
+		v.named[int(id)] = v.named[int(id)] || hasName || endsInName(before, v.names[int(id)])
+		if code != opSkip {
+			before = before[:0]
+		}
 		if signs := v.signs[int(id)]; signs != nil && code > opSkip && code != opExtra {
 			signs.verbatim = signs.verbatim || code == opVerbatim
 			signs.encoded = signs.encoded || code != opVerbatim
 		}
 	}
+}
+
+// lastMember matches the name of a JSON member, however it is spaced. No column's name has a quote.
+var lastMember = regexp.MustCompile(`(?:^|[{,])\s*("[^"]*")\s*:\s*$`)
+
+// endsInName reports whether the value of the member with some name comes next after text.
+func endsInName(text []byte, name string) bool {
+	match := lastMember.FindSubmatch(text)
+	var last string
+	return match != nil && json.Unmarshal(match[1], &last) == nil && last == name
 }
 
 // IsJSON returns Layout.IsJSON. It leaves out a column of which the rows tell nothing, or both.
@@ -146,20 +170,29 @@ func (v *TextSurvey) hasMet(c column.Column) bool {
 	return met || slices.ContainsFunc(c.Children, v.hasMet)
 }
 
-// Members returns Layout.Made for the columns of which only rows tell that they are the JSON members of their names.
-func (v *TextSurvey) Members(columns []column.Column) map[int]string {
-	members, isJSON := map[int]string{}, v.IsJSON()
+// Complete returns the layout of a table file with what only rows can tell: its Members and Made, and IsJSON if the file lacks that.
+func (v *TextSurvey) Complete(l Layout) Layout {
+	if l.IsJSON == nil {
+		l.IsJSON = v.IsJSON()
+	}
+	l.Made = map[int]string{}
 	var visit func(siblings []column.Column)
 	visit = func(siblings []column.Column) {
 		for _, c := range siblings {
-			if v.named[c.ID] && !isJSON[c.ID] && mayBeNoMember(c, siblings) { // Made stands for plain text
-				members[c.ID] = c.Name
+			// A retyped field's second column is in use wherever its first is. So one that is rare is another field's.
+			isRare := v.Partial && !v.hasMet(c) && mayBeMadeUp(c, siblings)
+			isMember := v.named[c.ID] || isRare
+			if isMember {
+				l.Members = append(l.Members, c.ID)
+			}
+			if isMember && !l.IsJSON[c.ID] && mayBeNoMember(c, siblings) { // Made stands for plain text
+				l.Made[c.ID] = c.Name
 			}
 			visit(c.Children)
 		}
 	}
-	visit(columns)
-	return members
+	visit(l.Typed)
+	return l
 }
 
 func hasUntoldPair(columns []column.Column, isJSON map[int]bool) bool {

@@ -8,15 +8,19 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
-// loseLayout leaves only what the files and a backup's layout tell.
-func (x *namedTable) loseLayout(backup Layout) *namedTable {
+// loseLayout leaves only what the files and a backup's layout tell. Of the unread files it sees no row.
+func (x *namedTable) loseLayout(backup Layout, unread ...int) *namedTable {
 	files := must(must(Open(x.files[len(x.files)-1].data)).Columns())
-	var survey shred.TextSurvey
-	for _, f := range x.files {
+	survey := shred.TextSurvey{Partial: len(unread) > 0}
+	for i, f := range x.files {
+		if slices.Contains(unread, i) {
+			continue
+		}
 		footer := must(Open(f.data))
 		check(x.t, footer.SurveyTexts(0, footer.Groups[0].Of(f.data), &survey))
 	}
-	files.IsJSON, files.Made = survey.IsJSON(), survey.Members(files.Typed)
+	files.IsJSON = nil // as in the files of an earlier release
+	files = survey.Complete(files)
 	x.layout = shred.Derived(backup, files, files.Version+100)
 	return x
 }

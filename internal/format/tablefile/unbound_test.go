@@ -1,15 +1,12 @@
 package tablefile
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestAColumnThatIsNewerThanTheBackupIsFilledThoughInferenceEnds(t *testing.T) {
@@ -36,22 +33,25 @@ func TestAFieldKeepsItsTypeOnceTheLayoutIsLost(t *testing.T) {
 	}
 }
 
-// unboundTable has lost all that tied b to its column, and infers no more.
-func unboundTable(t *testing.T) *namedTable {
-	return newNamedTable(t).fold(`{"b":2,"a":1}`).register(jsonField("a", `{"type":"integer"}`)).
-		loseLayout(Layout{}).register().fold(`{"b":3,"a":1}`).backfill()
-}
-
+// The schema that had b is lost as well.
 func TestARowGetsAnErrorIfNothingFillsItsMembersColumn(t *testing.T) {
-	unboundTable(t).want("b", "double: 2 null!")
+	x := newNamedTable(t, jsonField("a", `{"type":"integer"}`))
+	backup := x.layout
+	x.register(jsonField("b", `{"type":"number"}`)).fold(`{"b":2,"a":1}`)
+	x.versions = x.versions[:1]
+	x.loseLayout(backup).register().fold(`{"b":3,"a":1}`).backfill().want("b", "double: 2 null!")
 }
 
 func TestAnInferredColumnIsFilledAfterARepairThoughInferenceHasEnded(t *testing.T) {
-	var verdict error
-	if got := spellColumn(readRows(t, unboundTable(t).files[1].data)[0], column.FirstTypedID); got != "3" {
-		verdict = fmt.Errorf("the new row has %s", got)
+	event := func(n int) string { return fmt.Sprintf(`{"b":%d,"a":1,"at":{"x":%[1]d},"tags":["t%[1]d"]}`, n) }
+	for _, schema := range []shred.Schema{jsonField("a", `{"type":"integer"}`), avroField("c", `"long"`)} {
+		newNamedTable(t).fold(event(2)).register(schema).loseLayout(Layout{}).register().fold(event(3)).backfill().
+			want("b", "double: 2 3").want("at.x", "double: 2 3").want("tags", "list: t2 t3")
+
+		texts := slices.Repeat([]string{`{"zip":"N"}`}, 10)
+		newNamedTable(t).fold(`{"zip":1}`).fold(texts...).backfill().register(schema).loseLayout(Layout{}).register().
+			fold(`{"zip":2}`, `{"zip":"M"}`).backfill().want("zip", "string: 1"+strings.Repeat(" N", 10)+" 2 M")
 	}
-	knownbug.Shows(t, verdict)
 }
 
 func TestAJSONMemberThatOnlyAvroDeclaresGivesItsRowAnError(t *testing.T) {
@@ -104,15 +104,18 @@ func TestAFieldThatLooksLikeAnothersSecondColumnStaysItselfOnceTheLayoutIsLost(t
 }
 
 func TestALookalikeFieldStaysItselfThoughNoShapeRendersItsName(t *testing.T) {
-	x := newNamedTable(t).fold(`{"zip":1}`)
-	backup := x.layout
-	x.fold(`{"zip" : 2, "zip_string" : "other"}`)
-	other := x.layout.Typed[1].ID
-	x.loseLayout(backup).register(jsonField("zip", `{"type":"string"}`))
-	shown, _ := x.layout.Shown(shred.Naming{})
-	var verdict error
-	if slices.ContainsFunc(shown, func(c column.Column) bool { return c.ID == other && c.Name == "zip" }) {
-		verdict = errors.New("the column of zip_string has the name zip")
+	for _, value := range []string{
+		`{"zip" : 2, "zip_string" : "other"}`, "{\n\t\"zip\":\t2,\n\t\"zip_string\":\t\"other\"\n}", `{"zip":2,"zip\u005fstring":"other"}`,
+	} {
+		x := newNamedTable(t).fold(`{"zip":1}`)
+		backup := x.layout
+		x.fold(value).loseLayout(backup).register(jsonField("zip", `{"type":"string"}`)).fold(`{"zip":"N"}`).backfill().
+			want("zip", "string: 1 2 N").want("zip_string", "string: null other null")
 	}
-	knownbug.Shows(t, verdict)
+}
+
+func TestALookalikeFieldStaysItselfThoughItIsTooRareToBeSeen(t *testing.T) {
+	newNamedTable(t).fold(`{"zip":1}`).fold(`{"zip_string":"other"}`).fold(`{"zip":2}`).loseLayout(Layout{}, 1).
+		register(jsonField("zip", `{"type":"string"}`)).fold(`{"zip":"N"}`).backfill().
+		want("zip", "string: 1 null 2 N").want("zip_string", "string: null other null null")
 }

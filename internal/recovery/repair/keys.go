@@ -183,12 +183,12 @@ func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, _ lay
 	return newest, layoutFiles{samples: append(files, oldest...), others: others}, nil
 }
 
-// completeLayout adds to a derived layout what only the files' rows can tell, if their footers do not.
+// completeLayout adds to a derived layout what only the files' rows can tell.
 func (t *tableLook) completeLayout(ctx context.Context, layout tablefile.Layout, files layoutFiles) (_ tablefile.Layout, err error) {
-	if layout.Extra && layout.IsJSON == nil && len(layout.Typed) > 0 {
+	if layout.Extra && len(layout.Typed) > 0 {
 		var survey shred.TextSurvey
 		err = t.surveyTexts(ctx, layout, files, &survey)
-		layout.IsJSON, layout.Made = survey.IsJSON(), survey.Members(layout.Typed)
+		layout = survey.Complete(layout)
 	}
 	return layout, err
 }
@@ -212,6 +212,7 @@ func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, fi
 		}
 		bytesLeft -= readBytes
 	}
+	survey.Partial = bytesLeft <= 0
 	return nil
 }
 

@@ -57,6 +57,8 @@ type State struct {
 	Outgrown int `json:"Outgrown,omitempty"`
 	// Edition is the shred.Edition of the release that wrote Metadata, or zero if that is from before format level 4.
 	Edition int `json:"edition,omitempty"`
+	// Provisional is that of Metadata's schema, whose names engines must then not be shown.
+	Provisional bool `json:"provisional,omitempty"`
 
 	// NewestMs is the latest commit time of any row that the table has had.
 	NewestMs int64 `json:"NewestMs,omitempty"`

@@ -152,6 +152,7 @@ func (d *draft) upload(ctx context.Context) error {
 	d.Backfill = d.schema.Backfill
 	d.Outgrown = d.schema.Outgrown
 	d.Edition = shred.Edition
+	d.Provisional = d.schema.Provisional
 	d.uploads[d.Metadata] = data
 
 	group, ctx := errgroup.WithContext(ctx)

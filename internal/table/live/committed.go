@@ -65,7 +65,7 @@ type committed struct {
 
 	state   snapshot.State
 	last    Table
-	standIn answer // see loadEmpty and loadUpgraded
+	standIn answer // see loadEmpty and loadRenamed
 	held    *holding
 	private *fold.Grower // of standIn, if the catalog has refused its layout
 }
@@ -103,8 +103,8 @@ func (c *committed) load(ctx context.Context) (Table, error) {
 	if state.Metadata == "" {
 		return c.loadEmpty(ctx)
 	}
-	if state.Edition < shred.Edition {
-		return c.loadUpgraded(ctx, root)
+	if state.Edition < shred.Edition || state.Provisional {
+		return c.loadRenamed(ctx, root)
 	}
 	return c.loadStored(ctx, state)
 }
@@ -132,9 +132,9 @@ func (c *committed) loadStored(ctx context.Context, state snapshot.State) (Table
 	return c.last, nil
 }
 
-// loadUpgraded stands in for a table that an earlier release committed last. That may have left
-// a field's name on two columns, or on one which lacks values, so the answer has the names of the next commit.
-func (c *committed) loadUpgraded(ctx context.Context, root *index.Root) (Table, error) {
+// loadRenamed stands in for a table that an earlier release committed last, or whose layout was derived from its files.
+// Either may have left a field's name on two columns, or on one which lacks values, so the answer has the names of the next commit.
+func (c *committed) loadRenamed(ctx context.Context, root *index.Root) (Table, error) {
 	m, err := c.now(ctx, c.id)
 	if err != nil {
 		return Table{}, err

@@ -110,3 +110,27 @@ func TestLiveHasNewColumnsThoughTheCatalogTakesNoWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestADerivedLayoutGivesNoNameToAColumnWhoseBackfillWasUnderWay(t *testing.T) {
+	b := newBroker(t)
+	_, register := b.withSchemas()
+	x := b.Create("x", 1)
+	for i, fields := range [][]string{{"fare"}, {"fare", "tip"}} {
+		register(fields...)
+		b.Value = "\x00\x00\x00\x00" + string(rune(1+i)) + strings.Repeat("\x0a", len(fields))
+		b.Produce(x)
+		b.expect(x, 1+i)
+		b.Propose(x)
+		b.Commit(x)
+	}
+
+	lost := b.Table(x)
+	files := shred.Layout{Version: lost.Layout.Version, Typed: lost.Layout.Typed, Extra: true}
+	_, err := b.Catalog.Commit(t.Context(), lost.SetLayout(shred.Derived(shred.Layout{}, files, files.Version+100)))
+	b.Must(err)
+	b.Commit(x)
+
+	table, err := b.Committed(t.Context(), x.ID)
+	b.Must(err)
+	b.expectValues(table, "fare=2 tip_incomplete=1")
+}
