@@ -22,6 +22,8 @@ import (
 // restore lacked and that was added again, and after a restore by an earlier release. Nothing in a
 // file shows that, and the files may outlast the release of the segments and further restores.
 type Fork struct {
+	// Revived says that the restore made topics or partitions again from their files, in other slots than they had.
+	Revived bool `json:"revived,omitempty"`
 	// Generation is the restore's first. Every earlier file has a lower one.
 	Generation cluster.Generation `json:"Generation"`
 	// Since is zero, unless the Fork is only about the files of an epoch that the restore passed over. It is

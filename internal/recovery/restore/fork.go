@@ -39,7 +39,7 @@ func (b *builder) readForks(ctx context.Context) error {
 		}
 		if len(forks) > 0 {
 			began := forks[len(forks)-1]
-			b.passedOver = append(b.passedOver, backup.Fork{Generation: b.epoch.Generation(), Since: began.Generation, Ends: began.Ends})
+			b.passedOver = append(b.passedOver, backup.Fork{Generation: b.epoch.Generation(), Since: began.Generation, Ends: began.Ends, Revived: began.Revived})
 		}
 	}
 	return nil
@@ -64,6 +64,7 @@ func (b *builder) addFork(ctx context.Context) error {
 	own := backup.Fork{Generation: b.epoch.Generation(), Ends: map[topic.ID]index.Offsets{}, Holes: map[topic.ID][]backup.Hole{}}
 	for id, t := range b.tables {
 		own.Ends[id] = t.kept
+		own.Revived = own.Revived || t.revived > 0
 		if len(t.holes) > 0 {
 			own.Holes[id] = t.holes
 		}

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -22,22 +21,22 @@ const unsweptGenerations = 45
 func (b *builder) settleStranded(ctx context.Context) error {
 	filed, newest := b.filedBySlot(), b.newestGeneration()
 	taken := map[*lane.BandEntry]bool{}
-	var unsure [][]*lane.BandEntry // all uncut claims, of the bands in which some have no witness
+	var unsure [][]*lane.BandEntry // the uncut claims of each band and epoch
 	for band, sequel := range b.sequels {
-		var uncut []*lane.BandEntry
 		// Without a sign of later commits, the gap is a segment that was still on its way.
-		if b.mayLackImages() && (sequel.Lost || b.filesPassEntries(band, filed)) {
-			uncut = b.uncutAmong(sequel)
+		if !b.mayLackImages() || !sequel.Lost && !b.filesPassEntries(band, filed) {
+			continue
 		}
-		committed := committedByTerm(uncut)
-		for _, claim := range uncut {
-			_, hasBlocks := copies.Listed(b.objects, claim.Segment)
-			if hasBlocks && claim.Position <= committed[termOf(claim)] {
-				b.addBandEntry(claim)
-				taken[claim] = true
+		for _, ofEpoch := range b.inHistory(sequel.Stranded) {
+			uncut := uncutAmong(ofEpoch)
+			committed := committedByTerm(uncut)
+			for _, claim := range uncut {
+				_, hasBlocks := copies.Listed(b.objects, claim.Segment)
+				if hasBlocks && claim.Position <= committed[termOf(claim)] {
+					b.addClaim(claim)
+					taken[claim] = true
+				}
 			}
-		}
-		if slices.ContainsFunc(uncut, func(claim *lane.BandEntry) bool { return !taken[claim] }) {
 			unsure = append(unsure, uncut)
 		}
 	}
@@ -56,7 +55,7 @@ func (b *builder) settleStranded(ctx context.Context) error {
 					continue
 				}
 			}
-			b.addBandEntry(claim)
+			b.addClaim(claim)
 			taken[claim] = true
 		}
 	}
@@ -71,13 +70,10 @@ func (b *builder) settleStranded(ctx context.Context) error {
 	return nil
 }
 
-// uncutAmong returns the stranded claims of the restored epoch that no later one contradicts, in order.
-func (b *builder) uncutAmong(sequel *claims.Sequel) (uncut []*lane.BandEntry) {
+// uncutAmong returns those of one epoch's stranded claims that no later one contradicts, in order.
+func uncutAmong(stranded []*lane.BandEntry) (uncut []*lane.BandEntry) {
 	var next *lane.BandEntry
-	for _, claim := range slices.Backward(sequel.Stranded) {
-		if cluster.Era(claim.Era).Epoch() != b.Root.Cluster.Epoch {
-			return nil // a later restore has given out offsets of its own
-		}
+	for _, claim := range slices.Backward(stranded) {
 		if next == nil || termOf(claim) == termOf(next) || claim.Position <= next.Base && !overlaps(claim, next) {
 			uncut = append(uncut, claim)
 			next = claim

@@ -151,3 +151,28 @@ func TestARestoreFromAnOldFileKeepsTheEventsOfASlowWriter(t *testing.T) {
 		knownbug.Shows(t, verdict)
 	})
 }
+
+func TestARestoreFromAFileFromBeforeAnotherRestoreBringsBackTheUnfoldedTail(t *testing.T) {
+	for _, folds := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			file, _ := w.fileThatTheSweepOvertakes()
+			w.Produce(w.a, w.b)
+			for range 2 {
+				w.restore()
+				w.Produce(w.a, w.b)
+				if folds {
+					w.fold(w.a)
+				}
+			}
+			w.Produce(w.a, w.b)
+			before := w.consume()
+
+			account := w.restoreFromFile(file)
+			if after := w.consume(); !reflect.DeepEqual(before, after) {
+				t.Fatalf("%v are lost, and %d events are salvaged:\n%s", after.lost(t, before.events), len(after.salvaged), account)
+			}
+			w.wantAllBack(before)
+		})
+	}
+}
