@@ -1,4 +1,4 @@
-# An old site answers after a restore (open)
+# An old site answers after a restore
 
 **Found by** independent testing of the operator's tools, twice in two.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Only uploads need [the lease](lease.md). Reads rely on the patrol, which ignores a listing that fails.
 
-**No fix was built yet.** The old site cannot tell this from an outage of the store. So it must say "this is the end" or "out of range" only under a lease, and those answers would then fail in every such outage.
+**Fix.** The old site cannot tell this from an outage of the store. So a broker gives an end, searches by time, or calls an offset beyond the end out of range, only under the lease. A writer has that already. Any other broker renews it first.
 
-**Test.** `TestAnOldSiteThatCannotReachTheBucketTellsNoEndAfterARestore` is expected to fail.
+**Test.** `TestAnOldSiteThatCannotReachTheBucketTellsNoEndAfterARestore`.
+
+**Cost.** After 5 s without the store those answers are errors that clients retry, so lag monitors fail, and no consumer can start at the end. On a broker that writes nothing, one such answer in 5 s takes a GET longer.
+
+**Limits.** A fetch at the old end still gets an empty answer, with the old high watermark. And a machine whose clock stood still goes by its old lease for up to 5 s after it thaws.

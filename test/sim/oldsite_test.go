@@ -2,15 +2,15 @@ package sim
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestAnOldSiteThatCannotReachTheBucketTellsNoEndAfterARestore(t *testing.T) {
@@ -27,11 +27,16 @@ func TestAnOldSiteThatCannotReachTheBucketTellsNoEndAfterARestore(t *testing.T) 
 		restored := catalog.NewMemory()
 		must(0, l.restoreInto(restored))
 
-		var verdict error
 		if ends, err := admin.ListEndOffsets(l.t.Context(), ledgerTopic); err == nil && ends.Error() == nil {
-			verdict = fmt.Errorf("the restored cluster takes events, and an old broker says that they end at %d", ends[ledgerTopic][0].Offset)
+			l.t.Errorf("the restored cluster takes events, and an old broker says that they end at %d", ends[ledgerTopic][0].Offset)
 		}
-		knownbug.Shows(l.t, verdict)
+		fetch := kmsg.NewPtrFetchRequest()
+		id := must(admin.ListTopics(l.t.Context()))[ledgerTopic].ID
+		fetch.Topics = []kmsg.FetchRequestTopic{{Topic: ledgerTopic, TopicID: id, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: 2, CurrentLeaderEpoch: -1}}}}
+		reply := must(fetch.RequestWith(l.t.Context(), client.SeedBrokers()[0]))
+		if err := kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode); !kerr.IsRetriable(err) {
+			l.t.Errorf("a consumer that has read on in the restored cluster gets %v", err)
+		}
 		l.end()
 		l.catalog = restored // for the final check
 	})

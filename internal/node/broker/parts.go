@@ -149,6 +149,7 @@ func (p *parts) openStream(ctx context.Context) error {
 	p.reader = read.New(read.Config{
 		Catalog: p.member.Catalog(), Store: cfg.Store, Topics: p.topics, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2), ReplayBytesPerSecond: cfg.ReplayBytesPerSecond,
+		ConfirmEpoch:  p.member.ConfirmEpoch,
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
 	p.addWritePath()

@@ -68,6 +68,8 @@ type Config struct {
 	// BesideAWriter reports whether this broker shares a network with one that
 	// writes. It then counts as busy. It may be nil.
 	BesideAWriter func() bool
+	// ConfirmEpoch must succeed before anybody is told that a partition has no later offset. It may be nil.
+	ConfirmEpoch func(context.Context) error
 }
 
 // A Reader is one broker's read path.
@@ -200,4 +202,11 @@ func (s *signal) raise() {
 		close(s.c)
 		s.c = nil
 	}
+}
+
+func (r *Reader) confirmEpoch(ctx context.Context) error {
+	if r.cfg.ConfirmEpoch == nil {
+		return nil
+	}
+	return r.cfg.ConfirmEpoch(ctx)
 }

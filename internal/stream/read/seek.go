@@ -62,6 +62,9 @@ func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
 	var refreshErr error
 	if len(bands) > 0 {
 		_, refreshErr = r.refresh(ctx, bands)
+		if refreshErr == nil {
+			refreshErr = r.confirmEpoch(ctx)
+		}
 	}
 
 	var searches errgroup.Group
