@@ -38,7 +38,7 @@ var (
 		ForkKeys,
 		groupstore.Keys,
 		catalog.Prefix(index.LayoutPrefix),
-		catalog.Prefix("quotas/"),
+		quotaKeys,
 		schema.Keys,
 		tableKeys,
 		topic.Keys,
@@ -96,6 +96,7 @@ var (
 	entryKeys      = catalog.Prefix(lane.BandPrefix)
 	laneEntryKeys  = catalog.Prefix(lane.EntryPrefix) // up to level 3
 	checkpointKeys = catalog.Prefix(lane.CheckpointPrefix)
+	quotaKeys      = catalog.Prefix("quotas/")
 	tableKeys      = catalog.Prefix(index.RootPrefix)
 
 	// listedRanges are the keys that the transcript names in every Image. Those of

@@ -17,8 +17,11 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -92,10 +95,11 @@ func Put(ctx context.Context, store objstore.Store, im *Image) (object string, s
 
 // putLeased is Put for a node. It returns nil only if any restore will find the Image.
 //
-// Nothing repeats an Image of entries, so that is stored twice.
+// Nothing repeats an Image of entries, so that is stored twice. Nor does anything repeat
+// the newest Image of keys, which may be all that says that a user is denied.
 func putLeased(ctx context.Context, c *cluster.Cluster, store objstore.Store, im *Image) (size int, _ error) {
 	copies, data := 1, im.Encode()
-	if im.OnlyEntries {
+	if im.OnlyEntries || im.changesDefinitions() {
 		copies = 2
 	}
 	puts, ctx := errgroup.WithContext(objstore.Foreground(ctx))
@@ -108,6 +112,14 @@ func putLeased(ctx context.Context, c *cluster.Cluster, store objstore.Store, im
 		})
 	}
 	return copies * len(data), puts.Wait()
+}
+
+// changesDefinitions reports whether an Image of the transcript is the first to have some change to topics, schemas, users or quotas.
+func (im *Image) changesDefinitions() bool {
+	definitions := []catalog.Range{topic.Keys, schema.Keys, access.Keys, quotaKeys}
+	return !im.IsBackup() && slices.ContainsFunc(im.Items, func(item catalog.Item) bool {
+		return item.Revision > im.Follows && within(definitions, item.Key)
+	})
 }
 
 // newNames returns imageNames, any of which may hold the Image.

@@ -91,3 +91,25 @@ func TestADeletedTopicsFilesFromBeforeARestoreAreKeptUntilTheyAreReleased(t *tes
 		}
 	})
 }
+
+func TestNoOneObjectThatIsLostWithTheCatalogUndoesAConfirmedDenial(t *testing.T) {
+	for lost, more := 0, true; more; lost++ {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.Must(w.users().SetPassword(w.ctx, "denied", "denied"))
+			w.Must(w.users().AddACLs(w.ctx, toRead(access.Allow, "denied", "a")))
+			w.record()
+			earlier := w.images()
+			w.Must(w.users().AddACLs(w.ctx, toRead(access.Deny, "denied", "a")))
+			w.record()
+			newest := slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })
+			w.Must(w.Store.Delete(w.ctx, newest[lost]))
+			more = lost+1 < len(newest)
+
+			w.restore()
+			if w.mayRead("denied", "a") {
+				t.Errorf("without %s the user may read the topic again", newest[lost])
+			}
+		})
+	}
+}
