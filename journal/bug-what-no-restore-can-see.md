@@ -1,0 +1,34 @@
+# What no restore can see (one narrowed, the rest open)
+
+**Who found them.** Independent testing of restores and of the operator's tools. Each is a known issue with a test that is expected to fail. This is what was tried, and why the rest stays.
+
+## Lost or damaged images undo a confirmed change (narrowed)
+
+Each value is in two images, but the second comes only with the next change. Until then one lost object and a lost catalog let a denied user read again.
+The first image of a change to topics, schemas, users or quotas is now stored twice before that is confirmed: `TestNoOneObjectThatIsLostWithTheCatalogUndoesAConfirmedDenial`. It costs such a change the slower of two PUTs.
+A change that only deletes a key of a user, schema or quota, and a group's reset, still get one copy.
+
+With every copy lost, the bucket is the one from before the change. With every copy damaged, the account says so, but nothing has the value.
+
+## The newest segment is lost, or the store hides objects throughout
+
+The restore then gets the same answers as from a cluster that died a moment earlier. There it must leave no hole, since offsets are promised to be dense. So it cannot leave one here.
+A second copy of every segment would move the limit to two lost objects, for twice the log's PUTs and bytes. That was not built.
+
+## A frozen node acknowledges after a restore
+
+If its own clock stood still and the store's dates mislead it, the node sees just what it would without a freeze. Only a look for the end marks *after* each PUT can tell.
+We built that, by ending `Leased` with `lookNow`, and ran the simulation once each way. Its store takes 10 to 150 ms.
+
+| A consumer that commits after each poll | The lease | A look after each PUT |
+|---|---|---|
+| From producer to consumer, p50 and p99 | 232 and 409 ms | 673 and **997 ms** |
+| A commit, p50 | 81 ms | 223 ms |
+
+That uses up the promised second at 200 events/s, on a store with no slow requests. We did not keep it: it would break a promise in plain use, for a fault that takes a restore, a frozen site and misleading dates together.
+Left to try: looks that are not shared, which would save about half a round trip of the one and a half.
+
+## An unfinished copy at the bucket's own address
+
+Its bytes and address are those of the bucket after it has lost objects, on which nodes must start and take events. After one such event the original must be refused. So an audit of names at the start cannot help.
+Left to try: the marks' `Last-Modified`, which [most copies change](bucket-move.md), as the sign that calls for such an audit. The store's interface has no dates yet.
