@@ -124,9 +124,9 @@ func recordBesideARestore(t *testing.T, s *scene) {
 	n := s.node(false)
 	must(0, n.Record(s.ctx))
 	changed := s.change(n.member)
-	n.store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
+	n.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
 		if strings.HasSuffix(call.Name, transcriptKind) {
-			must(0, must(cluster.BeginEpoch(ctx, s.store, must(cluster.ReadClaim(ctx, s.store)))).AwaitLeases(ctx))
+			must(0, must(cluster.BeginEpoch(s.ctx, s.store, must(cluster.ReadClaim(s.ctx, s.store)))).AwaitLeases(s.ctx))
 		}
 		return do()
 	})

@@ -213,9 +213,11 @@ func (w *world) offsetOf(name string) int64 {
 // imagesByRecord returns each backup by itself, and each image of keys with the copies of its image of entries.
 func (w *world) imagesByRecord() (records [][]string) {
 	var objects []string
-	for _, name := range w.images() {
+	all := w.images()
+	for i, name := range all {
 		objects = append(objects, name)
-		if !strings.HasSuffix(name, ".entries") {
+		copyFollows := i+1 < len(all) && backup.ImageOf(all[i+1]) == backup.ImageOf(name)
+		if !strings.HasSuffix(name, ".entries") && !copyFollows {
 			records = append(records, objects)
 			objects = nil
 		}
@@ -525,7 +527,12 @@ func TestAnAccountTellsOfNoLossThatDidNotHappen(t *testing.T) {
 				w.Produce(w.a)
 				w.Create("c", 1)
 				w.record()
-				w.replace(w.images()[len(w.images())-1], flip)
+				all := w.images()
+				for _, name := range all {
+					if backup.ImageOf(name) == backup.ImageOf(all[len(all)-1]) {
+						w.replace(name, flip)
+					}
+				}
 			},
 			says: []string{"No event that the bucket still tells of", "Repeat any", "Withdraw again"},
 			omit: []string{"NO ACKNOWLEDGED EVENT", "No confirmed change"},
