@@ -115,6 +115,9 @@ func (r *Roster) ConsumerHeartbeat(now time.Time, topics *topic.Set, b Heartbeat
 		return HeartbeatResponse{}, kerr.CoordinatorLoadInProgress
 	}
 
+	if s.Frontier == 0 {
+		s.Frontier = topics.Frontier()
+	}
 	if s.subscribe(b) {
 		s.vetted, s.barredBeyond = vetting{}, false
 		r.outdate()

@@ -4,6 +4,9 @@ package membership
 // that ends after a rebalance can take back the offset of the partition's new owner.
 
 import (
+	"iter"
+	"time"
+
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -44,18 +47,63 @@ func (r *Roster) notHeld(s *seat, topics *topic.Set, p Partitions) Partitions {
 	if r.Incremental {
 		return p.without(s.Assigned).without(s.Revoking)
 	}
-	// Every version of the consumer protocol begins an assignment with its partitions.
 	lists := map[topic.ID][]int32{}
-	b := kbin.Reader{Src: s.Assignment}
-	b.Int16() // the version
-	for n := b.ArrayLen(); n > 0 && b.Ok(); n-- {
-		t := topics.ByName(b.UnsafeString())
-		for left := b.ArrayLen(); left > 0 && b.Ok(); left-- {
-			index := b.Int32()
-			if t != nil && b.Ok() && p.Has(t.ID, index) {
-				lists[t.ID] = append(lists[t.ID], index)
-			}
+	for t, index := range s.assigned(topics) {
+		if p.Has(t.ID, index) {
+			lists[t.ID] = append(lists[t.ID], index)
 		}
 	}
 	return p.without(NewPartitions(lists))
+}
+
+// assigned yields the partitions that a classic consumer's assignment names. Every version of the protocol begins with them.
+func (s *seat) assigned(topics *topic.Set) iter.Seq2[*topic.Topic, int32] {
+	return func(yield func(*topic.Topic, int32) bool) {
+		b := kbin.Reader{Src: s.Assignment}
+		b.Int16() // the version
+		for n := b.ArrayLen(); n > 0 && b.Ok(); n-- {
+			t := topics.ByName(b.UnsafeString())
+			for left := b.ArrayLen(); left > 0 && b.Ok(); left-- {
+				index := b.Int32()
+				if t != nil && b.Ok() && !yield(t, index) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *seat) isOlderThan(t *topic.Topic) bool {
+	return s.Frontier != 0 && t.Spans[0].First >= s.Frontier
+}
+
+// MeansNamesake reports whether a member's commit for a partition of t can only be for a deleted topic of that name.
+// It is so if the member subscribes to the name, and has not been given the partition since t was made.
+func (r *Roster) MeansNamesake(memberID string, t *topic.Topic, index int32) bool {
+	s := r.seats[memberID]
+	if s == nil || !s.isOlderThan(t) {
+		return false
+	}
+	if !r.Incremental {
+		names, _ := r.subscription(s)
+		return has(names, t.Name)
+	}
+	held := s.Assigned.Has(t.ID, index) || s.Revoking.Has(t.ID, index)
+	return !held && (has(s.Topics, t.Name) || s.Pattern != "")
+}
+
+// NoticeTopics begins a rebalance if a topic of a classic member's assignment has been made again.
+// Its client may never see a difference, and until it is given the new topic it cannot commit for that.
+func (r *Roster) NoticeTopics(now time.Time, memberID string, topics *topic.Set) {
+	s := r.seats[memberID]
+	if s == nil || r.Incremental || r.Phase != Stable || r.ProtocolType != consumerType || s.noticed == topics.Frontier() {
+		return
+	}
+	s.noticed = topics.Frontier()
+	for t := range s.assigned(topics) {
+		if s.isOlderThan(t) {
+			r.rebalance(now)
+			return
+		}
+	}
 }

@@ -190,6 +190,7 @@ func (r *Roster) restart(now time.Time, ticket Ticket, s *seat, j Join) {
 // update takes what a member says of itself in a join.
 func (s *seat) update(m Member) {
 	m.ID, m.InstanceID, m.Assignment = s.ID, s.InstanceID, s.Assignment
+	m.Frontier = s.Frontier
 	s.Member = m
 }
 

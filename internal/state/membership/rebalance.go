@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // rebalance asks all members to join again.
@@ -120,6 +122,7 @@ type Sync struct {
 	Caller
 	ProtocolType, Protocol string // empty if the client does not say
 	Assignments            map[string][]byte
+	Frontier               topic.Cell // of the topics as they are now
 }
 
 // Sync gives ticket exactly one reply, now or later.
@@ -145,6 +148,7 @@ func (r *Roster) Sync(now time.Time, ticket Ticket, req Sync) {
 		r.Phase = Stable
 		for _, s := range r.sorted() {
 			s.Assignment = req.Assignments[s.ID]
+			s.Frontier = req.Frontier
 			r.deliver(now, s)
 		}
 	}

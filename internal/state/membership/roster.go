@@ -65,6 +65,8 @@ type Member struct {
 	RebalanceTimeout time.Duration `json:"RebalanceTimeout"`
 	// Silence is how much of its session has surely passed while some coordinator listened.
 	Silence time.Duration `json:"Silence,omitempty"`
+	// Frontier is that of the topics when it got its Assignment, or joined an incremental group. Zero says nothing.
+	Frontier topic.Cell `json:"Frontier,omitempty"`
 
 	Protocols  []Protocol                 `json:"Protocols,omitempty"`  // in a classic group
 	Assignment []byte                     `json:"Assignment,omitempty"` // in a classic group
@@ -74,12 +76,13 @@ type Member struct {
 // A seat is a member with what only its coordinator knows.
 type seat struct {
 	Member
-	expires          time.Time // of its session, unless it is waiting
-	joining, syncing Ticket    // its request that waits for the others, or zero
-	revokeBy         time.Time // when it is put out if it is still Revoking
-	inherited        bool      // this coordinator has not heard from it
-	told             bool      // this coordinator has sent it its Assigned
-	asked            bool      // this coordinator has refused a beat, to learn what it holds
+	expires          time.Time  // of its session, unless it is waiting
+	joining, syncing Ticket     // its request that waits for the others, or zero
+	revokeBy         time.Time  // when it is put out if it is still Revoking
+	inherited        bool       // this coordinator has not heard from it
+	told             bool       // this coordinator has sent it its Assigned
+	asked            bool       // this coordinator has refused a beat, to learn what it holds
+	noticed          topic.Cell // see NoticeTopics
 	vetted           vetting
 	barredBeyond     bool // Barred is cut short, so only vetted.rights know all
 

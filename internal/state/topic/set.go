@@ -153,6 +153,9 @@ func (s *Set) Unreadable(name string) error { return s.unreadable[namePrefix+nam
 // UnreadableKeys counts the keys that cannot be read.
 func (s *Set) UnreadableKeys() int { return len(s.unreadable) }
 
+// Frontier returns a cell that every topic of s begins before, and no later topic does.
+func (s *Set) Frontier() Cell { return s.free }
+
 // Gone reports whether s is sure that there is no such topic.
 func (s *Set) Gone(id ID) bool { return s.byID[id] == nil && len(s.unreadable) == 0 }
 

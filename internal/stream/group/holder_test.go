@@ -1,6 +1,7 @@
 package group
 
 import (
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/membership"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // shareOut makes a classic group of consumers, each with some partitions of "t".
@@ -20,6 +22,7 @@ func (w *world) shareOut(b *broker, shares ...[]int32) []membership.Caller {
 		wg.Go(func() {
 			join := joinAs("")
 			join.ProtocolType = "consumer"
+			join.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{Topics: []string{"t"}}).AppendTo(nil)
 			joined := b.Join(w.Context(), "g", join)
 			members[i] = membership.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
 		})
@@ -108,5 +111,55 @@ func TestAMemberOfAnIncrementalGroupCommitsForAPartitionUntilAnotherHasIt(t *tes
 		if n := refusals(); n != 2 {
 			w.Fatalf("%d commits were refused, after two partitions had moved", n)
 		}
+	})
+}
+
+func (w *world) remake(name string) {
+	must(0, w.topics.Sync(w.Context()))
+	must(0, w.topics.Delete(w.Context(), w.topics.Current().ByName(name).ID))
+	must(w.topics.Create(w.Context(), topic.Spec{Name: name, Partitions: 4}))
+	time.Sleep(time.Second)
+}
+
+func TestAClassicMemberCommitsForATopicThatWasMadeAgainOnlyAfterARebalance(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		member := w.shareOut(b, []int32{0})[0]
+		must(w.topics.Create(w.Context(), topic.Spec{Name: "another", Partitions: 1}))
+		w.remake("another")
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", member), nil)
+		w.expectOutcome(w.try(b, member, 50), nil)
+
+		w.remake("t")
+		b.kill()
+		b = w.start(sighted)
+		w.expect(b, -1)
+		time.Sleep(5 * time.Second) // until it has the group
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", member), kerr.RebalanceInProgress)
+		w.expectOutcome(w.try(b, member, 100), kerr.UnknownTopicOrPartition)
+		w.expect(b, -1)
+
+		must(b.Leave(w.Context(), "g", []membership.Caller{member}))
+		w.expectOutcome(w.try(b, w.shareOut(b, []int32{0})[0], 3), nil)
+	})
+}
+
+func TestAnIncrementalMemberCommitsForATopicThatWasMadeAgainOnlyOnceItIsGivenThat(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		conn, member := b.connect(), membership.Caller{MemberID: "a"}
+		reply := must(b.ConsumerHeartbeat(w.Context(), "g", conn, membership.HeartbeatRequest{Caller: member, RebalanceTimeout: time.Minute, Topics: []string{"t"}}))
+		member.Generation = reply.Epoch
+		w.remake("t")
+		w.expectOutcome(w.try(b, member, 100), kerr.UnknownTopicOrPartition)
+		w.expect(b, -1)
+
+		for range 3 {
+			owned := membership.Partitions{}
+			maps.Copy(owned, reply.Assigned)
+			reply = must(b.ConsumerHeartbeat(w.Context(), "g", conn, membership.HeartbeatRequest{Caller: member, RebalanceTimeout: -1, Owned: owned, Retell: true}))
+			member.Generation = reply.Epoch
+		}
+		w.expectOutcome(w.try(b, member, 3), nil)
 	})
 }

@@ -24,23 +24,27 @@ func (c *Coordinator) Join(ctx context.Context, name string, join membership.Joi
 	}
 	join.FreshID = strings.ToValidUTF8(prefix[:min(len(prefix), maxIDPrefixBytes)], "") + "-" + uuid.NewString()
 	growth := func(r *membership.Roster) membership.Growth { return r.JoinGrowth(join) }
-	return c.await(ctx, name, growth, func(g *group, now time.Time, t membership.Ticket) { g.Roster.Join(now, t, join) })
+	return c.await(ctx, name, new(call), growth, func(g *group, now time.Time, t membership.Ticket) { g.Roster.Join(now, t, join) })
 }
 
 // Sync waits for the leader's assignment.
 func (c *Coordinator) Sync(ctx context.Context, name string, sync membership.Sync) membership.Reply {
 	growth := func(r *membership.Roster) membership.Growth { return r.SyncGrowth(sync) }
-	return c.await(ctx, name, growth, func(g *group, now time.Time, t membership.Ticket) {
+	k := new(call)
+	if len(sync.Assignments) > 0 {
+		k.stale = always // their topics may be brand new
+	}
+	return c.await(ctx, name, k, growth, func(g *group, now time.Time, t membership.Ticket) {
+		sync.Frontier = g.topics.Frontier()
 		g.Roster.Sync(now, t, sync)
 	})
 }
 
 // await makes a request that the roster answers by ticket.
-func (c *Coordinator) await(ctx context.Context, name string, growth func(*membership.Roster) membership.Growth, request func(*group, time.Time, membership.Ticket)) membership.Reply {
+func (c *Coordinator) await(ctx context.Context, name string, k *call, growth func(*membership.Roster) membership.Growth, request func(*group, time.Time, membership.Ticket)) membership.Reply {
 	if name == "" {
 		return membership.Reply{Err: kerr.InvalidGroupID}
 	}
-	k := new(call)
 	k.run = func(g *group, now time.Time) error {
 		if err := g.makeRoomForMembers(limit.ClientOf(ctx), growth(g.Roster)); err != nil {
 			return errors.Join(kerr.GroupMaxSizeReached, err)
@@ -62,6 +66,7 @@ func (c *Coordinator) Heartbeat(ctx context.Context, name string, who membership
 		return kerr.InvalidGroupID
 	}
 	return c.do(ctx, name, &call{heartbeat: true, run: func(g *group, now time.Time) error {
+		g.Roster.NoticeTopics(now, who.MemberID, g.topics)
 		return g.Roster.Heartbeat(now, who)
 	}})
 }

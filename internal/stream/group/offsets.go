@@ -124,12 +124,13 @@ func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek b
 		g.c.order.note(g.requestsOf(commit.MemberID, commits), use{commit.Connection.number, now})
 	}
 	g.noteChange(now, commit.Connection, stream{group: g.name, kind: commits})
+	g.Roster.NoticeTopics(now, commit.MemberID, g.topics)
 	unheld, taken := g.strays(commit)
 	g.c.metrics.offsets.Add(float64(len(commit.Offsets)))
 	errs = make([]error, len(commit.Offsets))
 	for i, o := range commit.Offsets {
 		p, ok := o.resolve(g.topics)
-		if !ok {
+		if !ok || g.Roster.MeansNamesake(commit.MemberID, g.topics.ByID(p.Topic), p.Index) {
 			errs[i] = kerr.UnknownTopicOrPartition
 			continue
 		}
