@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -24,10 +25,19 @@ import (
 
 // askOver sends one request of a version that is not flexible, and reads its reply.
 func askOver[Resp kmsg.Response](conn net.Conn, req kmsg.Request) (Resp, error) {
-	resp := req.ResponseKind().(Resp)
-	if _, err := conn.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("kafkajs")).AppendRequest(nil, req, 0)); err != nil {
-		return resp, err
+	if err := sendOver(conn, req); err != nil {
+		return req.ResponseKind().(Resp), err
 	}
+	return replyOver[Resp](conn, req)
+}
+
+func sendOver(conn net.Conn, req kmsg.Request) error {
+	_, err := conn.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("kafkajs")).AppendRequest(nil, req, 0))
+	return err
+}
+
+func replyOver[Resp kmsg.Response](conn net.Conn, req kmsg.Request) (Resp, error) {
+	resp := req.ResponseKind().(Resp)
 	var head struct{ Size, Correlation int32 }
 	if err := binary.Read(conn, binary.BigEndian, &head); err != nil {
 		return resp, err
@@ -214,6 +224,28 @@ func TestKafkaJSJoinsAgainAfterASeekThatIsConfirmedLate(t *testing.T) {
 		}
 		if err := s.seek(); err != nil {
 			t.Errorf("the rest of its rewind: %v", err)
+		}
+	})
+}
+
+// Told of a rebalance, KafkaJS would join again in the middle of its rewind.
+func TestAHeartbeatThatWaitedBehindALateSeekDoesNotEndKafkaJSsRewind(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		s := w.beginRewind(t)
+		defer func() { _ = s.conn.Close() }()
+		time.Sleep(5 * time.Second) // so that the next seek begins a run of its own
+		w.setStoreFaults(objstore.Faults{FailBefore: 1})
+		defer time.AfterFunc(10*time.Second, func() { w.setStoreFaults(objstore.Faults{}) }).Stop()
+		beat := &kmsg.HeartbeatRequest{Version: 3, Group: "g", Generation: s.joined.Generation, MemberID: s.joined.MemberID}
+		defer time.AfterFunc(4*time.Second, func() { must(0, sendOver(s.conn, beat)) }).Stop()
+
+		must(0, s.seek())
+		if code := must(replyOver[*kmsg.HeartbeatResponse](s.conn, beat)).ErrorCode; code != 0 {
+			t.Errorf("the heartbeat that waited got %v", kerr.ErrorForCode(code))
+		}
+		must(0, s.seek())
+		if err := s.heartbeat(); !errors.Is(err, kerr.RebalanceInProgress) {
+			t.Errorf("the next one got %v", err)
 		}
 	})
 }

@@ -25,7 +25,7 @@ func served() []*api {
 		decoded(0, 6, (*Server).findCoordinator),
 		decoded(0, 9, (*Server).joinGroup),
 		decoded(0, 5, (*Server).syncGroup),
-		decoded(0, 4, (*Server).heartbeat),
+		newAPI(kmsg.Heartbeat, 0, 4, (*conn).answerHeartbeat),
 		decoded(0, 5, (*Server).leaveGroup),
 		receipt(newAPI(kmsg.OffsetCommit, 0, 9, (*conn).answerOffsetCommit)),
 		newAPI(kmsg.OffsetFetch, 0, 9, (*conn).answerOffsetFetch),

@@ -32,10 +32,11 @@ type groupLink struct {
 	lullEnded atomic.Pointer[time.Time]
 
 	// These follow a client that seeks one partition after another. See group.Commit.
-	seeksIn   string // the group in which it has seeks that the bucket may lack
-	seeking   bool   // it has joined or sought, and made no other commit since
-	seekWaits atomic.Bool
-	lastSeek  atomic.Pointer[time.Time] // when the last was answered, or the first could follow
+	seeksIn     string    // the group in which it has seeks that the bucket may lack
+	seeking     bool      // it has joined or sought, and made no other commit since
+	seekArrived time.Time // the last
+	seekWaits   atomic.Bool
+	lastSeek    atomic.Pointer[time.Time] // when the last was answered, or the first could follow
 }
 
 // joined notes a successful JoinGroup or SyncGroup, at which a run of seeks may begin.
@@ -61,6 +62,11 @@ func (l *groupLink) committed(name string, receipt group.Receipt) {
 		l.seeksIn = name
 		l.lastSeek.Store(new(time.Now()))
 	}
+}
+
+// queuedBehindSeek reports whether a request arrived while its client was surely still waiting for its last seek.
+func (l *groupLink) queuedBehindSeek(arrived time.Time) bool {
+	return l.seeksIn != "" && arrived.Before(*l.lastSeek.Load()) && arrived.Sub(l.seekArrived) <= group.MemberTimeout+group.SeekGap
 }
 
 // holdRun keeps a run of seeks from looking over while its client waits for a reply.

@@ -3,18 +3,30 @@ package kafka
 // Heartbeat, versions 0 to 4.
 
 import (
-	"context"
+	"errors"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/membership"
 )
 
-func (s *Server) heartbeat(ctx context.Context, who *caller, req *kmsg.HeartbeatRequest) *kmsg.HeartbeatResponse {
-	if err := who.onGroup(access.Read, req.Group); err != nil {
-		return &kmsg.HeartbeatResponse{ErrorCode: groupCode(err)}
+func (c *conn) answerHeartbeat(r *request, out *encoder) error {
+	decoded, err := c.decode(r)
+	if err != nil {
+		return err
 	}
-	member := membership.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation}
-	return &kmsg.HeartbeatResponse{ErrorCode: groupCode(s.cfg.Groups.Heartbeat(ctx, req.Group, member))}
+	req := decoded.(*kmsg.HeartbeatRequest)
+	err = r.who.onGroup(access.Read, req.Group)
+	if err == nil {
+		member := membership.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation}
+		err = c.server.cfg.Groups.Heartbeat(c.charging(r.who), req.Group, member)
+	}
+	// Its client would join again at once, beside its own run of seeks, and drop the rest of those. The next heartbeat tells it.
+	mustJoin := errors.Is(err, kerr.RebalanceInProgress) || errors.Is(err, kerr.NotCoordinator)
+	if mustJoin && c.groups.queuedBehindSeek(r.arrived) {
+		err = nil
+	}
+	return c.respond(r, &kmsg.HeartbeatResponse{ErrorCode: groupCode(err)}, out)
 }

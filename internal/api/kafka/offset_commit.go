@@ -36,6 +36,7 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 	}
 	ctx, groups, call := c.charging(r.who), c.server.cfg.Groups, r.commit
 	if call.receipt.Seek {
+		c.groups.seekArrived = r.arrived
 		defer c.groups.holdRun()()
 	}
 	waits := groups.MustWait(call.receipt)
