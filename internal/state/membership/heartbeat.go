@@ -130,10 +130,12 @@ func (r *Roster) ConsumerHeartbeat(now time.Time, topics *topic.Set, b Heartbeat
 	}
 	r.retarget(now, topics)
 	before, revoking := s.Assigned, s.Revoking
+	s.dropUntaken(topics, b.Owned)
 	r.reconcile(now, s, &b)
 	moved := !before.equal(s.Assigned) || !revoking.equal(s.Revoking)
 	if moved || s.Granted == nil {
 		s.dateGrants()
+		s.noteGiven(before, revoking)
 	}
 	if b.Generation != s.Epoch {
 		s.PreviousEpoch = b.Generation
@@ -260,6 +262,33 @@ func (r *Roster) reconcile(now time.Time, s *seat, b *HeartbeatRequest) {
 		}
 	}
 	s.Assigned = free
+}
+
+// dropUntaken takes back the partitions of deleted topics that a member has never said that it holds.
+// Its client may have been unable to look their id up, and will then not say that it has let go either.
+func (s *seat) dropUntaken(topics *topic.Set, owned Partitions) {
+	for _, given := range [...]Partitions{s.Assigned, s.Revoking} {
+		for id, list := range given {
+			if owned[id] != nil {
+				delete(s.untaken, id)
+			}
+			if s.untaken[id] && topics.Gone(id) {
+				s.Assigned = s.Assigned.without(Partitions{id: list})
+				s.Revoking = s.Revoking.without(Partitions{id: list})
+			}
+		}
+	}
+}
+
+// noteGiven follows a change of a member's partitions, from these.
+func (s *seat) noteGiven(assigned, revoking Partitions) {
+	untaken := map[topic.ID]bool{}
+	for id := range s.Assigned.with(s.Revoking) {
+		if s.untaken[id] || assigned[id] == nil && revoking[id] == nil {
+			untaken[id] = true
+		}
+	}
+	s.untaken = untaken
 }
 
 // recall tells a member to give up partitions.

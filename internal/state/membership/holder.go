@@ -61,16 +61,67 @@ func (s *seat) assigned(topics *topic.Set) iter.Seq2[*topic.Topic, int32] {
 	return func(yield func(*topic.Topic, int32) bool) {
 		b := kbin.Reader{Src: s.Assignment}
 		b.Int16() // the version
-		for n := b.ArrayLen(); n > 0 && b.Ok(); n-- {
-			t := topics.ByName(b.UnsafeString())
-			for left := b.ArrayLen(); left > 0 && b.Ok(); left-- {
-				index := b.Int32()
-				if t != nil && b.Ok() && !yield(t, index) {
+		for name, indexes := range partitionsIn(&b) {
+			t := topics.ByName(name)
+			for _, index := range indexes {
+				if t != nil && !yield(t, index) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// partitionsIn reads the consumer protocol's list of topics and their partitions, as far as it is sound.
+// Each topic's are valid only until the next is read.
+func partitionsIn(b *kbin.Reader) iter.Seq2[string, []int32] {
+	return func(yield func(string, []int32) bool) {
+		var indexes []int32
+		for n := b.ArrayLen(); n > 0; n-- {
+			name := b.UnsafeString()
+			indexes = indexes[:0]
+			for left := b.ArrayLen(); left > 0 && b.Ok(); left-- {
+				indexes = append(indexes, b.Int32())
+			}
+			if !b.Ok() || !yield(name, indexes) {
+				return
+			}
+		}
+	}
+}
+
+// owesRebalance reports whether a classic consumer joined with a partition that has gone to nobody.
+// That is the first round of a cooperative rebalance. Only this member would ask for the second.
+func (r *Roster) owesRebalance(s *seat) bool {
+	b := kbin.Reader{Src: s.Metadata(r.Protocol)}
+	if version := b.Int16(); r.ProtocolType != consumerType || version < 1 {
+		return false
+	}
+	for n := b.ArrayLen(); n > 0 && b.Ok(); n-- {
+		b.UnsafeString() // a topic
+	}
+	b.NullableBytes() // the assignor's own data
+
+	type partition struct {
+		name  string
+		index int32
+	}
+	loose := map[partition]bool{}
+	for name, indexes := range partitionsIn(&b) {
+		for _, index := range indexes {
+			loose[partition{name, index}] = true
+		}
+	}
+	for _, other := range r.seats {
+		b := kbin.Reader{Src: other.Assignment}
+		b.Int16() // the version
+		for name, indexes := range partitionsIn(&b) {
+			for _, index := range indexes {
+				delete(loose, partition{name, index})
+			}
+		}
+	}
+	return len(loose) > 0
 }
 
 func (s *seat) isOlderThan(t *topic.Topic) bool {

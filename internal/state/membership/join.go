@@ -166,6 +166,7 @@ func (r *Roster) restart(now time.Time, ticket Ticket, s *seat, j Join) {
 	r.refuse(&s.syncing, kerr.FencedInstanceID)
 	oldID := s.ID
 	oldTopics, _ := r.subscription(s)
+	owed := r.owesRebalance(s)
 	delete(r.seats, oldID)
 	s.ID, s.joining, r.seats[j.FreshID] = j.FreshID, ticket, s
 	s.update(j.Member)
@@ -173,7 +174,7 @@ func (r *Roster) restart(now time.Time, ticket Ticket, s *seat, j Join) {
 		r.Leader = s.ID
 	}
 	topics, _ := r.subscription(s)
-	if r.Phase != Stable || r.vote() != r.Protocol || !slices.Equal(oldTopics, topics) {
+	if r.Phase != Stable || owed || r.vote() != r.Protocol || !slices.Equal(oldTopics, topics) {
 		r.rebalance(now)
 		return
 	}

@@ -76,13 +76,14 @@ type Member struct {
 // A seat is a member with what only its coordinator knows.
 type seat struct {
 	Member
-	expires          time.Time  // of its session, unless it is waiting
-	joining, syncing Ticket     // its request that waits for the others, or zero
-	revokeBy         time.Time  // when it is put out if it is still Revoking
-	inherited        bool       // this coordinator has not heard from it
-	told             bool       // this coordinator has sent it its Assigned
-	asked            bool       // this coordinator has refused a beat, to learn what it holds
-	noticed          topic.Cell // see NoticeTopics
+	expires          time.Time         // of its session, unless it is waiting
+	joining, syncing Ticket            // its request that waits for the others, or zero
+	revokeBy         time.Time         // when it is put out if it is still Revoking
+	inherited        bool              // this coordinator has not heard from it
+	told             bool              // this coordinator has sent it its Assigned
+	asked            bool              // this coordinator has refused a beat, to learn what it holds
+	noticed          topic.Cell        // see NoticeTopics
+	untaken          map[topic.ID]bool // this coordinator has given it these, and it has yet to say that it holds them
 	vetted           vetting
 	barredBeyond     bool // Barred is cut short, so only vetted.rights know all
 

@@ -163,3 +163,50 @@ func TestAnIncrementalMemberCommitsForATopicThatWasMadeAgainOnlyOnceItIsGivenTha
 		w.expectOutcome(w.try(b, member, 3), nil)
 	})
 }
+
+// librdkafka says what it holds only when that changes, and it never took a topic that it could not look up.
+func TestAMemberThatNeverTookADeletedTopicGetsItsNamesake(t *testing.T) {
+	for _, took := range []bool{false, true} {
+		simulate(t, func(w *world) {
+			b := w.start(sighted)
+			conn, member := b.connect(), membership.Caller{MemberID: "a"}
+			reply := must(b.ConsumerHeartbeat(w.Context(), "g", conn, membership.HeartbeatRequest{Caller: member, RebalanceTimeout: time.Minute, Topics: []string{"t"}}))
+			beat := func(owned membership.Partitions) {
+				member.Generation = reply.Epoch
+				reply = must(b.ConsumerHeartbeat(w.Context(), "g", conn, membership.HeartbeatRequest{Caller: member, RebalanceTimeout: -1, Owned: owned, Retell: true}))
+			}
+			if took {
+				beat(reply.Assigned) // so it must let go first, and make its last commit
+			}
+			w.remake("t")
+			beat(nil)
+			beat(nil)
+			if given := len(reply.Assigned) > 0; given == took {
+				w.Errorf("it had taken the old topic: %v, and is given %v", took, reply.Assigned)
+			}
+		})
+	}
+}
+
+func TestAStaticMemberThatRestartsBetweenTwoCooperativeRoundsBeginsTheSecond(t *testing.T) {
+	for kept, rebalances := range map[int]bool{2: true, 4: false} {
+		simulate(t, func(w *world) {
+			b := w.start(sighted)
+			all := []int32{0, 1, 2, 3}
+			start := func(owned []int32) membership.Reply {
+				join := joinAs("")
+				join.ProtocolType, join.InstanceID = "consumer", "static"
+				metadata := kmsg.ConsumerMemberMetadata{Version: 1, Topics: []string{"t"}, OwnedPartitions: []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: "t", Partitions: owned}}}
+				join.Protocols[0].Metadata = metadata.AppendTo(nil)
+				return b.Join(w.Context(), "g", join)
+			}
+			first := start(all)
+			share := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: "t", Partitions: all[:kept]}}}
+			caller := membership.Caller{MemberID: first.MemberID, Generation: first.Generation}
+			w.expectOutcome(b.Sync(w.Context(), "g", membership.Sync{Caller: caller, Assignments: map[string][]byte{first.MemberID: share.AppendTo(nil)}}).Err, nil)
+			if rebalanced := start(nil).Generation > first.Generation; rebalanced != rebalances {
+				w.Errorf("it was to keep %d partitions of 4, and its restart has rebalanced the group: %v", kept, rebalanced)
+			}
+		})
+	}
+}
