@@ -1,9 +1,11 @@
 package kafka
 
-// The type of a timestamp is not stored: a consumer is told the one that the topic has now.
-// Each record keeps the time that it was stored with.
+// The type of a timestamp is not stored: a consumer is told the one that the topic has now,
+// unless it is from before the topic got LogAppendTime. Each record keeps the time that it was stored with.
 
 import (
+	"time"
+
 	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
@@ -25,9 +27,12 @@ func (f *fetchCall) markAppendTimes() {
 
 // asAppendTime returns as many of w's records as fit maxBytes, and at least one batch.
 func asAppendTime(w *read.PartitionFetch, maxBytes int) (marked []read.Shifted, _ error) {
-	size := 0
+	size, sinceMs := 0, w.Topic.AppendTimeMs
+	if sinceMs > time.Now().UnixMilli() {
+		sinceMs = 0 // the broker that changed the topic had a wrong clock
+	}
 	for _, stored := range w.Batches {
-		batches, err := stored.AsAppendTime(w.Offset - stored.Shift)
+		batches, err := stored.AsAppendTime(w.Offset-stored.Shift, sinceMs)
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -34,9 +35,19 @@ func TestARunningConsumerNeverGetsADeletedNamesakesEvents(t *testing.T) {
 
 func TestEventsFromBeforeLogAppendTimeKeepTheirTimestampType(t *testing.T) {
 	t.Parallel()
+	expect(t, "the verdict", relabelled(t, 1000), nil)
+}
+
+func TestPostdatedEventsFromBeforeLogAppendTimeKeepTheirTimestampType(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, relabelled(t, time.Now().Add(time.Hour).UnixMilli()))
+}
+
+// relabelled is the verdict on an event that a producer has stamped before its topic gets LogAppendTime.
+func relabelled(t *testing.T, timestamp int64) error {
 	f := newFixture(t)
 	c := f.dial()
-	ask[*kmsg.ProduceResponse](c, f.produce(batchAt(1000)))
+	ask[*kmsg.ProduceResponse](c, f.produce(batchAt(timestamp)))
 	setSetting(t, f, topic.TimestampType, topic.LogAppendTime)
 
 	answer := &ask[*kmsg.FetchResponse](c, f.fetch(0)).Topics[0].Partitions[0]
@@ -44,9 +55,8 @@ func TestEventsFromBeforeLogAppendTimeKeepTheirTimestampType(t *testing.T) {
 	if len(fetched.Records) != 1 {
 		t.Fatalf("got %d events: %v", len(fetched.Records), fetched.Err)
 	}
-	var verdict error
 	if fetched.Records[0].Attrs.TimestampType() != 0 {
-		verdict = errors.New("its producer's time is called LogAppendTime")
+		return errors.New("its producer's time is called LogAppendTime")
 	}
-	knownbug.Shows(t, verdict)
+	return nil
 }

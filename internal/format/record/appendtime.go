@@ -50,9 +50,9 @@ func (b *Batch) Stamp(timestamp int64) error {
 	return nil
 }
 
-// AsAppendTime returns b's records from an offset on, in batches that are marked LogAppendTime.
-// Such a batch has only one timestamp. The last ends where b does.
-func (b Built) AsAppendTime(from Offset) (batches []Built, err error) {
+// AsAppendTime returns b's records from an offset on, in batches that are marked LogAppendTime
+// unless they are from before sinceMs. Each has only one timestamp. The last ends where b does.
+func (b Built) AsAppendTime(from Offset, sinceMs int64) (batches []Built, err error) {
 	builder := NewBuilder(make([]byte, 0, len(b)+len(b)/8), 0)
 	builder.AnySize()
 	err = Scan(b, func(offset Offset, r *Record) error {
@@ -64,7 +64,9 @@ func (b Built) AsAppendTime(from Offset) (batches []Built, err error) {
 		}
 		builder.SkipTo(offset)
 		builder.Add(r)
-		builder.buf[builder.start+atAttributes+1] = appendTimeMask
+		if r.Timestamp >= sinceMs {
+			builder.buf[builder.start+atAttributes+1] = appendTimeMask
+		}
 		return nil
 	})
 	for rest := builder.Finish(); err == nil && len(rest) > 0; {

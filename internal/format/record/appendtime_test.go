@@ -39,7 +39,7 @@ func TestNeitherStampingNorMarkingBlessesDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 	wire[len(wire)-2] ^= 1
-	if _, err := Built(wire).AsAppendTime(0); !errors.Is(err, ErrCorrupt) {
+	if _, err := Built(wire).AsAppendTime(0, 0); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("marking: %v", err)
 	}
 	if err := batch.Stamp(2); !errors.Is(err, ErrCorrupt) {
@@ -53,7 +53,7 @@ func TestBatchesOfAppendTimeKeepOffsetsTimestampsAndHoles(t *testing.T) {
 		builder.SkipTo(Offset(10 * i))
 		builder.Add(&Record{Timestamp: timestamp})
 	}
-	batches, err := Built(builder.Finish()).Stretched(99).AsAppendTime(10)
+	batches, err := Built(builder.Finish()).Stretched(99).AsAppendTime(10, 0)
 	want := [][4]int64{{10, 21, 5, 2}, {30, 31, 7, 1}, {40, 99, 6, 2}}
 	if err != nil || len(batches) != len(want) {
 		t.Fatalf("%d batches, %v", len(batches), err)

@@ -200,6 +200,11 @@ func (r *Registry) Configure(ctx context.Context, id ID, edit func(Config) error
 		if err := config.ValidateAfter(t.Config); err != nil {
 			return err
 		}
+		if !config.UsesAppendTime() {
+			t.AppendTimeMs = 0
+		} else if !t.Config.UsesAppendTime() {
+			t.AppendTimeMs = time.Now().UnixMilli()
+		}
 		t.Config = config
 		return nil
 	})

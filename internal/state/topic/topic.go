@@ -40,6 +40,8 @@ type Topic struct {
 	Config     Config `json:"Config,omitempty"`
 	CreatedMs  int64  `json:"CreatedMs"`
 	User       string `json:"User,omitempty"` // who created it; earlier releases may have left it empty
+	// AppendTimeMs is when it was changed to LogAppendTime, or zero. Older timestamps are their producers'.
+	AppendTimeMs int64 `json:"AppendTimeMs,omitempty"`
 }
 
 // A Cell numbers the slots of all lanes in one row, lane after lane.

@@ -1,0 +1,12 @@
+# A change to LogAppendTime relabelled a topic's older events (narrowed)
+
+**How it showed.** The author listed it as a cost of [not storing the type](log-append-time.md), and a test showed it.
+
+**Fix.** A topic notes when it was changed to `LogAppendTime`. An event with an earlier timestamp is not marked.
+
+**Test.** `TestEventsFromBeforeLogAppendTimeKeepTheirTimestampType`.
+
+**Cost.** A stored field. For as long as two brokers' clocks differ, the first events after the change can be called `CreateTime`.
+
+**Still open** for events that their producer dated after the change, and for the change back. Going by time there too would relabel new events that are copied in with old timestamps.
+An exact answer needs the type with each event, or each partition's end at the change, which no one commit sees. Neither was built.
