@@ -53,3 +53,24 @@ After 25 s without the bucket it happens as before (`TestKafkaJSsSeekOutlastsALo
 A drained one loses the group early if one seek takes over 2 s, or if another member, or a client that changes offsets, turns to the next coordinator.
 `TestKafkaJSsRewindOutlastsADrainThoughAnotherMemberJoins` shows that, and is expected to fail. The next coordinator cannot tell whether a rewind is under way, so it would have to hold back the members of every group in every drain. That was not built.
 Confirming the commit without the bucket could make the group skip events after a restore. Leaving the member in its group would let its next commit undo the failed seek.
+
+## A pause of the whole catalog (narrowed)
+
+**How it showed.** Independent testing of the clients found it. With a lag monitor running and the catalog paused for 7 s, `setOffsets` resolved with most of 300 partitions unchanged.
+
+**Causes.** The monitor's failed read dropped the group, and failed the seek in its batch. Another broker took the group while the leases were coming back.
+Or a heartbeat that had waited behind the seek was told to join again, which KafkaJS does at once, beside its own run of seeks.
+
+**Fix.** A commit that continues a run is decided again for 25 s, and at its own broker, whatever the routing says (`doSeek`). Each decision checks its age and generation anew. A heartbeat that waited behind it is not told to join.
+
+**Tests.** `TestTheNextSeekOfARunOutlastsAStallOfTheCatalog` and `TestAHeartbeatThatWaitedBehindALateSeekDoesNotEndKafkaJSsRewind`. In the script that found it, 5 of 42 rewinds were half done, against 12 of 28 before.
+
+**Cost.** Such a member stays up to 25 s at a broker that is cut off, and hears of a rebalance one heartbeat later.
+
+**Still open.** Those five met no refusal of a commit. In the one such run that was traced, the broker closed the connection, as it does when another's lease outlives its own and it has [been away](stale-requests.md). Sparing it would let a seek that its client gave up on undo a later commit.
+
+## Why a lost coordinator cannot be mended
+
+KafkaJS 2.2.4 takes a seek off its list before it sends it (`consumerGroup.js`, `seekOffsets`). A closed connection ends that fetch without an error, the first fetch to end stops the consumer, and `stop` swallows every failure.
+So `setOffsets` resolves whatever any broker says next, and no broker has seen the remaining offsets. A long outage of the store is the same once the client's own timeout has passed.
+Before that a broker could only confirm the seek without the bucket, and a restore would then make the group skip events.

@@ -50,3 +50,16 @@ We read `rd_kafka_handle_Produce_error` of 1.5.0 for an answer that would do. Ea
 
 A request does not say what `retries` is. So each cure for `retries=0` would make every such producer on its defaults fail or repeat events at a move. Kafka gives it the first answer too.
 `TestALibrdkafkaThatIsVeryOldIsNotMadeToSendAnOvertakenBatchAgain` is expected to fail.
+
+### A fifth answer, built and undone
+
+librdkafka matches replies by their ids. So a broker can leave out the refused request's reply, answer all others that it has read, and close. The retry is then counted, and nothing is stored twice.
+Stock 1.5.0 sent about 24,000 events a run while three brokers restarted in turn:
+
+| | As it is | With the close |
+|---|---|---|
+| `retries=0`: inversions, in four runs | 1 to 10 | 0 |
+| Default retries, and Metadata every 3 s or 5 minutes: failed events, in four runs | 0 | 87 to 216 |
+
+It seems not to look for the leader after every close, and spends its two retries at the same broker. Closing only for an overtaken batch, and not at a leaving broker, failed no event, but left up to 5 inversions.
+It would also fail a producer that is refused for another's write. So neither was kept.
