@@ -16,7 +16,9 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -113,6 +115,15 @@ type freeSchemasCmd struct {
 
 func (c *freeSchemasCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context) error {
 	return c.visit(ctx, log, parsed, func(member *cluster.Cluster, store objstore.Store) error {
+		if c.Yes {
+			topics, err := topic.Open(ctx, member.Catalog(), member, log)
+			if err != nil {
+				return err
+			}
+			if err := usage.AwaitFolds(ctx, lane.Log{Catalog: member.Catalog(), Store: store}, topics.Current().All()); err != nil {
+				return err
+			}
+		}
 		schemas, purge, err := usage.PlanSchemas(ctx, member, c.Owner, c.Subjects, log)
 		if err != nil {
 			return err

@@ -134,9 +134,13 @@ func TestADeletedVersionHidesNoRenameThatItWasNotBetween(t *testing.T) {
 		"topic, elsewhere retries, register without, DELETE without, register retries, fold retries, register cents")
 }
 
-// Once its schema has been freed, nothing tells this history from a rename.
 func TestAFreedVersionTellsThatAProtobufNumberWasDropped(t *testing.T) {
-	const steps = "register retries, register without, register cents, erase without, free, topic, fold cents"
+	wantColumnsAfter(t, "id retries", "register retries, register without, register cents, DELETE without, free, topic, fold cents")
+}
+
+// Nothing tells this history from a rename.
+func TestAProtobufNumberThatNoRegisteredVersionDroppedIsAnotherField(t *testing.T) {
+	const steps = "register retries, register cents, topic, fold cents"
 	var verdict error
 	if got := columnsAfter(loneOrder, orderBody, steps); got != "id retries" {
 		verdict = fmt.Errorf("the event fills %s", got)

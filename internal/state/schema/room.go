@@ -211,7 +211,8 @@ func (r *Registry) Keeps(s *Subject, id ID) bool {
 
 // schemas returns those of s's versions, and those that its topic's events may still name.
 func (s *Subject) schemas(topics *topic.Set) (ids []ID) {
-	for _, v := range s.Versions {
+	// An erased version may be all that tells a reused Protobuf number from a rename.
+	for _, v := range slices.Concat(s.Versions, s.Erased) {
 		ids = append(ids, v.ID)
 	}
 	if !topics.Gone(s.Topic) {
