@@ -6,20 +6,8 @@ func TestADenialCoversATopicThatARestoreRecovers(t *testing.T) {
 	play(t, "operator/recovered_bypasses_denial.py")
 }
 
-func TestAValueOfTheAvroSchemaBytesIsReadAsItsSerializerMeant(t *testing.T) {
-	play(t, "secured/avro-bytes-keep-their-length")
-}
-
 func TestADenialCoversSalvagedEvents(t *testing.T) {
 	play(t, "operator/salvage_bypasses_denial.py")
-}
-
-func TestTheNanosecondsOfAJSONTimeAreInSomeColumn(t *testing.T) {
-	play(t, "tables/nanoseconds_in_json.py")
-}
-
-func TestAValueThatBreaksItsJSONSchemasTypeHasAnError(t *testing.T) {
-	play(t, "values/wrong_type_has_no_error.py", ".")
 }
 
 func TestADenialStopsCreationOnFirstUse(t *testing.T) {

@@ -116,9 +116,11 @@ func TestAnAnnotatedAvroFieldShowsWhatItMeans(t *testing.T) {
 func TestAnAvroValueWhoseSchemaIsBytesHasNoLength(t *testing.T) {
 	for _, text := range []string{`"bytes"`, `{"type":"bytes"}`} {
 		tb := evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: text})
-		for _, value := range []string{"\nHello", "order 17", ""} {
+		for _, value := range []string{"\nHello!", "order 17", ""} {
 			example{text, string(frame(1)) + value, "typed", row{"value": value}}.run(t, tb)
 		}
+		const doubt = "value: it may begin with its length, which some serializers write and others do not"
+		example{text, string(frame(1)) + "\nHello", doubt, row{"value": "\nHello"}}.run(t, tb)
 	}
 	for text, want := range map[string]string{
 		`{"type":"bytes","logicalType":"decimal","precision":9,"scale":2}`:  "1250",

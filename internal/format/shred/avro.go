@@ -55,7 +55,11 @@ func (s *Shredder) avroValue(f *field, rep uint8) {
 	case wireClock:
 		s.avroClock(f, rep)
 	default:
+		values := len(f.vector.Numbers)
 		s.avroNumber(f, rep)
+		if f.roundedBy != nil {
+			s.keepIfRounded(f, values)
+		}
 	}
 }
 
@@ -152,6 +156,7 @@ func (s *Shredder) avroBytes(f *field, rep uint8) {
 	start, size, code, shortest := s.at, int64(f.Size), opVerbatim, true
 	hasLength := f.Wire == wireBytes && !f.Rest
 	if f.Rest {
+		s.noteLength(f)
 		size = int64(len(s.in) - start)
 	} else if hasLength {
 		size, code = s.zigzag(f), opZigzagBytes
@@ -184,6 +189,7 @@ func (s *Shredder) avroDecimalText(f *field, rep uint8) {
 		scale = s.zigzag(f)
 	}
 	if f.Rest {
+		s.noteLength(f)
 		size = int64(len(s.in) - s.at)
 	} else if size == 0 {
 		size = s.zigzag(f)

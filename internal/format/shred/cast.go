@@ -10,14 +10,19 @@ import (
 
 // A Fill with Cast gives the column that has a field's name the values of a version of another type.
 
-const microsPerMilli = 1000
+const (
+	microsPerMilli = 1000
+	nanosPerMicro  = 1000
+	// fromNanos is the one Factor that divides.
+	fromNanos = -nanosPerMicro
+)
 
 // castsSoundly checks what copying relies on, because a Layout is read from storage.
 func (f *fill) castsSoundly() bool {
 	to, from := f.to, f.from
 	switch {
 	case f.Factor != 0:
-		return (f.Factor == 1 || f.Factor == microsPerMilli) && isTime(to.Kind) && isNumber(from.Kind)
+		return (f.Factor == 1 || f.Factor == microsPerMilli || f.Factor == fromNanos) && isTime(to.Kind) && isNumber(from.Kind)
 	case to.Kind == column.String, to.Kind == column.Double && from.Kind == column.Decimal:
 		return true
 	case to.Kind == column.List && from.Kind == column.List:
@@ -31,6 +36,10 @@ func (f *fill) castsSoundly() bool {
 // addCast is addConverted for the further pairs of types that mix.holds allows, other than text.
 func addCast(to *column.Vector, rep uint8, from *column.Vector, value int, factor int64) (fits bool) {
 	switch kind := to.Leaf.Kind; {
+	case factor == fromNanos:
+		micros, _ := floorDivide(from.Numbers[value], nanosPerMicro)
+		to.AddNumber(rep, micros)
+		return true
 	case factor != 0:
 		n, perSecond := from.Numbers[value], 1e6/factor
 		if kind == column.Date {

@@ -251,7 +251,7 @@ func (c *claimer) mayKeep(g *group, was, next int) bool {
 	}
 	// An older Protobuf row may have the new version's field among its leftovers, and no error that says so.
 	hasProtobuf := slices.ContainsFunc(g.sources, func(s binding) bool { return c.languageOf(s.plan) == Protobuf })
-	return !hasProtobuf && !c.old.isOutdated() && g.contested == nil && !c.drifted[was]
+	return !hasProtobuf && !c.old.isOutdated() && g.contested == nil && !c.drifted[was] && !c.hasFormerUnit(g, was)
 }
 
 // holderFor returns the column that can have all of g's values, or 0. It prefers the present one, and then the newest.
@@ -266,7 +266,7 @@ func (c *claimer) holderFor(g *group, present int) int {
 		candidates = append(candidates, present)
 	}
 	for _, id := range slices.Backward(candidates) {
-		if m.allFit(c.sortOfColumn(g, id), wanted.hasText()) && c.hasOnlyItsField(g, id) {
+		if m.allFit(c.sortOfColumn(g, id), wanted.hasText()) && c.hasOnlyItsField(g, id) && !c.hasFormerUnit(g, id) {
 			return id
 		}
 	}
@@ -327,7 +327,7 @@ func (c *claimer) sortOf(f *Field, n *column.Node) *sort {
 	if f != nil {
 		f = f.value()
 		s.form = formOf(f)
-		s.millis = f.Wire == wireMillis
+		s.wire = f.Wire
 		if len(f.Fields) > 0 {
 			element = f.Fields[len(f.Fields)-1]
 		}
@@ -415,12 +415,32 @@ func childrenOf(columns *[]column.Column, id int) *[]column.Column {
 	return nil
 }
 
+// factorOf returns the Factor that reads g's plain numbers as its newest version with a time would.
+func (c *claimer) factorOf(g *group) int64 {
+	for _, s := range slices.Backward(g.sources) {
+		switch leaf := c.sortOf(s.field, c.tree.Node(s.field.Column)).leaf(); {
+		case leaf.wire == wireMillis:
+			return microsPerMilli
+		case leaf.wire == wireNanos:
+			return fromNanos
+		case isTime(leaf.Kind) && leaf.form != formNull:
+			return 1
+		}
+	}
+	return 1
+}
+
+// hasFormerUnit reports whether a column has plain numbers that were read in another unit. Its cells cannot change.
+func (c *claimer) hasFormerUnit(g *group, id int) bool {
+	leaf := innermost(*c.tree.Node(id).Column)
+	return isTime(leaf.Kind) && slices.ContainsFunc(c.layout.Fills, func(f Fill) bool {
+		return f.Column == leaf.ID && f.Factor != 0 && f.Factor != c.factorOf(g)
+	})
+}
+
 // feed has every plan that has a value for g put it into the holder of g's name.
 func (c *claimer) feed(holder *column.Node, g *group, members *jsonMembers) {
-	factor := int64(1)
-	if c.sortOfColumn(g, holder.ID).leaf().millis {
-		factor = microsPerMilli
-	}
+	factor := c.factorOf(g)
 	for _, s := range g.sources {
 		from := c.tree.Node(s.field.Column)
 		hasGrown := max(from.ID, column.LastID(from.Column.Children)) > column.LastID(c.old.Typed)

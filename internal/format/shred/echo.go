@@ -287,7 +287,10 @@ func (s *Shredder) walkUnseen(f *field, rep uint8) (read int) {
 
 	s.shaped, s.prefixEnd = at, -1
 	s.extra = extras{}
+	undeclared := s.undeclared
+	s.undeclared = true
 	s.jsonValue(f, rep)
+	s.undeclared = undeclared
 	read = s.at - at
 
 	s.at, s.shaped, s.shape, s.unfit = at, shaped, s.shape[:shapeBytes], s.unfit[:unfitBytes]

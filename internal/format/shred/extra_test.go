@@ -22,7 +22,8 @@ var jsonExtraExamples = []example{
 		"id": nil, "ok": true, "grid": []any{[]any{int64(1)}, []any{int64(2), nil}, nil}, "scores": row{"a": 1.0, `b"`: nil},
 		extra: `{"id":12.5,"day":"soon","place":[1],"grid":[null,[null,"c"],{}],"scores":{"b\"":"x"}}`}},
 
-	{"replaced by a later member", `{"place":{"x":1},"id":"7","place":{"y":2},"id":7}`, "raw", row{"id": int64(7), extra: `{"place":{"y":2}}`}},
+	{"replaced by a later member", `{"place":{"x":1},"id":"7","place":{"y":2},"id":7}`, "id: not a 64-bit integer", row{"id": int64(7), extra: `{"place":{"y":2}}`}},
+	{"replaced by its like", `{"place":{"x":1},"id":6,"place":{"y":2},"id":7}`, "raw", row{"id": int64(7), extra: `{"place":{"y":2}}`}},
 	{"half a surrogate pair", `{"x":"\\ud83d\ud83d\ude00\ud83d!"}`, "raw", row{extra: `{"x":"\\ud83d\ud83d\ude00\ufffd!"}`}},
 
 	{"beside a breach of the schema", `{"ok":null,"x":1}`, "ok: must not be null", row{extra: `{"x":1}`}},

@@ -20,6 +20,8 @@ type field struct {
 	repeated bool // a list or a map
 	split    bool // a Protobuf message that came in several parts
 
+	roundedBy []*fill // see watchSource
+
 	// For JSON.
 	next, first followers
 	names       [4]pattern // from prefixName on, unless the column has another name

@@ -195,8 +195,12 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 				cast.source = findIn(f.from, roots[p:p+1], roots)
 				if cast.source != nil && f.castsSoundly() && known[p].admitCast(f.to, f.from) {
 					completions[p].add(&cast)
+					f.watchSource(roots[p])
 				}
-			case f.from != nil && known[p].admitCopy(f.to, f.from), f.declared != nil && known[p].admitDefault(f.to, f.to.Parent, &f.declared.Field):
+			case f.from != nil && known[p].admitCopy(f.to, f.from):
+				completions[p].add(f)
+				f.watchSource(roots[p])
+			case f.declared != nil && known[p].admitDefault(f.to, f.to.Parent, &f.declared.Field):
 				completions[p].add(f)
 			}
 		}

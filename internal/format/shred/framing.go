@@ -149,13 +149,16 @@ func (s *Shredder) shredUnframed(value []byte, versions []int) (row Row, fits bo
 func (s *Shredder) tryUnframed(value []byte, id int) (row Row, fits bool) {
 	s.header = binary.BigEndian.AppendUint32(append(s.header[:0], namedByID), uint32(id))
 	row, _ = s.shredOnce(value, s.header)
-	fits = row.Unfit == nil && !s.metUnknownField && s.followed != nil
+	fits = !s.metUnknownField && !s.metRepeat && s.followed != nil
 	if fits {
 		// Bytes without a length would take a frame for their own. In any other schema, JSON fits only by accident.
 		_, frameSize := parseSchemaName(value, false)
 		takesAnything := slices.ContainsFunc(s.followed.Root.Fields, func(f *Field) bool { return f.Rest })
-		isJSONObject := value[0] == '{' && json.Valid(value)
-		fits = takesAnything && frameSize == 0 || !takesAnything && !isJSONObject
+		if takesAnything {
+			fits = frameSize == 0 && (row.Unfit == nil || row.Lacks)
+		} else {
+			fits = row.Unfit == nil && (value[0] != '{' || !json.Valid(value))
+		}
 	}
 	if !fits {
 		s.undoRow()

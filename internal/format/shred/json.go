@@ -59,7 +59,9 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 	case f.Kind == column.Double && s.at == start && s.jsonNonFinite(f, rep):
 	default:
 		s.at = start
-		if !s.jsonDrifted(f, rep) {
+		if s.jsonDrifted(f, rep) {
+			s.noteCoerced(f, s.in[start:s.at])
+		} else {
 			s.leftoverValue(f, rep)
 		}
 	}
@@ -188,6 +190,11 @@ func (s *Shredder) jsonTime(f *field, rep uint8) bool {
 			return false
 		}
 		f.vector.AddNumber(rep, micros)
+		if isFinerThanMicros(text) && s.extra.column != nil {
+			s.approximate = true
+			s.keepExact(f, start)
+			return true
+		}
 		if size == 0 { // the op cannot spell it
 			s.emitJSON(opSkip, f, start, start)
 			return true

@@ -65,7 +65,7 @@ func TestATimeIsReadAsDatabasesAndLanguagesPrintIt(t *testing.T) {
 		"2024-03-01 11:08:28+00:53:28":            0,
 		"2024-03-01 11:15:30 +0100":               30 * time.Second,
 		"2024-03-01 10:15:30 UTC":                 30 * time.Second,
-		"2024-03-01 11:15:30.123456789 +0100 CET": 30123456 * time.Microsecond,
+		"2024-03-01 11:15:30.123456000 +0100 CET": 30123456 * time.Microsecond,
 	} {
 		example{text, `{"v":"` + text + `"}`, "typed", row{"v": minute.Add(later).UnixMicro(), "_kafka_extra": nil}}.run(t, tb)
 	}

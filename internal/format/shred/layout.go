@@ -32,6 +32,8 @@ type Layout struct {
 	Unframed []int `json:"unframed,omitempty"`
 	// Foreign are schemas that events have named, and that belong to other topics. They type no row.
 	Foreign []SchemaName `json:"foreign,omitempty"`
+	// Misprints are the Protobuf schemas that may not be what their producers meant. Their rows have an error.
+	Misprints []int `json:"misprints,omitempty"`
 	// Aliases are further GUIDs by which events name schemas that have Plans, each with that schema's id.
 	Aliases []SchemaName `json:"aliases,omitempty"`
 	// Keys are the schemas of the topic's keys: see key.go.

@@ -42,10 +42,10 @@ func (f *Field) allow(declared *Field, guessed map[int]bool) {
 	isAny := declared.Wire == wireText
 	isOtherNumber := isNumber(f.Kind) && isNumber(declared.Kind) && f.Kind != declared.Kind
 	switch {
-	case !guessed[f.Column] || f.Kind == column.String:
+	case !guessed[f.Column]:
 	case isOtherNumber:
 		f.Allows = declared.Kind
-	case isAny || jsonTypeOf(f.Kind) != jsonTypeOf(declared.Kind):
+	case isAny || declared.OrNumber || jsonTypeOf(f.Kind) != jsonTypeOf(declared.Kind):
 		f.Allows = column.String
 	}
 	for _, child := range f.Fields {

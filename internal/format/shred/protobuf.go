@@ -56,6 +56,8 @@ func (s *Shredder) message(f *field, rep uint8) {
 		again := child.seen == instance
 		if !again {
 			child.seen, child.count, child.split = instance, 0, false
+		} else if !child.repeated {
+			s.metRepeat = true
 		}
 		switch {
 		case child.repeated:
@@ -259,6 +261,9 @@ func (s *Shredder) leave(outer []byte) {
 }
 
 func (s *Shredder) protobufValue(f *field, rep uint8) {
+	if f.roundedBy != nil {
+		defer s.keepIfRounded(f, len(f.vector.Numbers))
+	}
 	switch {
 	case f.Wire == wireNatural:
 		outer := s.enter(f)

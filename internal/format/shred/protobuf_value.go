@@ -14,12 +14,15 @@ const (
 	maxTimestampSeconds = 253402300799
 )
 
-// protobufNumber cuts a varint down to its field's size, as parsers do. Not so for a
-// borrowed field, whose sender may have had a wider type for it.
+// protobufNumber cuts a varint down to its field's size, as parsers do, and gives the row an error.
+// A borrowed field is not cut, since its sender may have had a wider type for it.
 func (s *Shredder) protobufNumber(f *field, rep uint8) {
 	start, code := s.at, opVarint
 	n := s.uvarint(f)
 	raw := n
+	if !f.holdsVarint(n) {
+		s.noteLack(f.path, "too large")
+	}
 	switch {
 	case s.broken:
 		f.addNull(rep)
@@ -120,6 +123,9 @@ func (s *Shredder) timestampMessage(f *field, rep uint8, start int, b []byte) {
 	}
 	micros, rest := seconds*1e6+nanos/1000, uint32(nanos%1000)
 	f.vector.AddNumber(rep, micros)
+	if rest != 0 {
+		s.keepExactTime(f, seconds, nanos)
+	}
 	if s.scratch = appendTimestampMessage(s.scratch[:0], micros, rest); !bytes.Equal(s.scratch, s.in[start:s.at]) {
 		s.emit(opSkip, f, start, start)
 		return

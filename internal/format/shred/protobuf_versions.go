@@ -89,10 +89,12 @@ func (s *Shredder) foreignSymbol(f *field, number int32) []byte {
 		s.entries++
 		if symbol, known := s.symbolsOf(enums[i])[number]; known {
 			s.entries += len(symbol) / 8
+			s.namedLater = true
 			return symbol
 		}
 	}
 	s.scratch = strconv.AppendInt(s.scratch[:0], int64(number), 10)
+	s.keepBeside(f, s.scratch)
 	return s.scratch
 }
 

@@ -17,9 +17,15 @@ func (l Layout) Reviewed(version int) Layout {
 	if l.Inferred != nil && slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.Type == JSON }) {
 		l.Related = 0 // for noteAllowed
 	}
+	if plain, _ := l.unpacked(); slices.ContainsFunc(plain.Fills, func(f Fill) bool { return f.Factor != 0 }) {
+		l.Related = 0 // for hasFormerUnit
+	}
 	if missed := l.mayHaveMissed(); len(missed) > 0 {
 		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: slices.Min(missed) - 1})
 		l.addGain(version, missed)
+	}
+	if l.mayHideInexactCells() {
+		l.reread(version)
 	}
 	return l
 }
@@ -43,4 +49,29 @@ func (l Layout) mayHaveMissed() (ids []int) {
 		}
 	}
 	return (&relater{tree: tree}).membersOf(ids)
+}
+
+// WithMisprints returns l with some of its schemas among the Misprints, to be stored under the given version.
+func (l Layout) WithMisprints(ids []int, version int) Layout {
+	all := sortedSet(slices.Concat(l.Misprints, ids))
+	if len(all) > len(l.Misprints) {
+		l.Misprints = all
+		l.reread(version)
+	}
+	return l
+}
+
+// reread has all rows shredded again, for what they show beside their typed cells.
+func (l *Layout) reread(version int) {
+	if l.Refilled() < version {
+		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: column.LastID(l.Typed), KeepsNames: true})
+	}
+}
+
+// mayHideInexactCells reports whether Edition 1 may have typed a row that approximate.go would mark.
+func (l Layout) mayHideInexactCells() (may bool) {
+	for _, p := range l.Plans {
+		p.Root.each(func(f *Field) { may = may || p.Type != Avro || f.Rest })
+	}
+	return may
 }

@@ -54,6 +54,7 @@ type Shredder struct {
 	unframed    []int  // see framing.go
 	header      []byte // names the one of those that is being tried
 	foreign     []SchemaName
+	misprints   []int
 	keys        *keyReader // nil if the layout has no schema for keys
 	survey      *Survey    // of members
 	sighted     *Survey    // of schemas
@@ -91,6 +92,10 @@ type Shredder struct {
 	followed        *plan // nil if the value names none
 	rivals          []int // two schemas that read it differently: see findRival
 	metUnknownField bool  // of Protobuf
+	metRepeat       bool  // of a Protobuf field that is not repeated
+	undeclared      bool  // it follows the inferred plan or an echo, whose types the value need not obey
+	approximate     bool  // see Row
+	namedLater      bool  // likewise
 	metNonFinite    bool  // a NaN or an Infinity has been passed, and not put into a double
 
 	// A prefix of JSON that has been recognised, and where it lies.
@@ -127,6 +132,10 @@ type Row struct {
 	Planned bool
 	// Lacks means that it is Unfit only because the column of a field's name cannot hold its value, or two versions could.
 	Lacks bool
+	// Approximate means that it has an Extra for a cell that is not exact: see approximate.go.
+	Approximate bool
+	// NamedLater means that a cell has another version's symbol for an enum's number, where it may have had digits.
+	NamedLater bool
 	// AuditFailed means that the walk made a wrong shape, which is a bug.
 	AuditFailed bool
 }
@@ -162,6 +171,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		s.unframed = layout.Unframed[:min(len(layout.Unframed), MaxUnframed)]
 	}
 	s.foreign = layout.Foreign
+	s.misprints = layout.Misprints
 	s.members = newJSONMembers(layout)
 	s.unnamed = unnamedColumns(layout, s.members)
 	if layout.isForOldRows {
@@ -305,6 +315,10 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	s.followed = nil
 	s.metUnknownField = false
 	s.metNonFinite = false
+	s.metRepeat = false
+	s.undeclared = false
+	s.approximate = false
+	s.namedLater = false
 	s.entries = len(s.typed)
 	s.allow(entriesPerByte)
 	s.prefixEnd, s.spacing = -1, 0
@@ -362,6 +376,8 @@ func (s *Shredder) fillColumns() Row {
 		s.unfit = append(s.unfit, s.lack...)
 	}
 	row := Row{Planned: planned || s.namesForeign(), Lacks: lacks, Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
+	row.Approximate = s.approximate
+	row.NamedLater = s.namedLater
 	if len(s.unfit) > 0 {
 		row.Unfit = s.unfit
 		row.Entries += len(s.unfit) / 8 // its path may be far longer than the value
@@ -416,6 +432,7 @@ func (s *Shredder) walk() bool {
 	switch {
 	case s.inferred != nil && s.peek() == '{':
 		s.allow(inferredEntriesPerByte)
+		s.undeclared = true
 		s.jsonRoot(s.inferred)
 		return true
 	case framed || s.in == nil:
@@ -497,6 +514,9 @@ func (s *Shredder) followMessage() bool {
 	s.chargeSpares(p.root)
 	s.message(p.root, 0)
 	s.complete(p.completion)
+	if slices.Contains(s.misprints, p.SchemaID) {
+		s.noteLack(fmt.Sprint("schema ", p.SchemaID), "an earlier release may have stored it with a field of the wrong type")
+	}
 	if hadNoIndex && s.broken { // then it may have named a deeply nested message after all
 		s.sighted.sight(s.named.name, s.in, s.named.wholeHeader)
 	}

@@ -11,7 +11,7 @@ type sort struct {
 	column.Column // only its Kind, Precision and Scale
 	form          form
 	unit          string
-	millis        bool // a timestamp that is written in milliseconds
+	wire          wire
 
 	key     column.Column // of a map
 	element *sort         // of a list or a map

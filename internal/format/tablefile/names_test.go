@@ -11,7 +11,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	pinned "github.com/tarnhq/tarn/test/golden"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A namedTable is folded and backfilled as a compactor would, and read by the names that engines see.
@@ -417,11 +416,9 @@ func TestAnEnumsNumberGetsTheSymbolThatALaterVersionGivesIt(t *testing.T) {
 	const state = "enum S { NEW = 0; %s } S state = 1;"
 	x := newNamedTable(t, protobufVersion(fmt.Sprintf(state, ""))).fold("\x01\x00\x08\x01").
 		register(protobufVersion(fmt.Sprintf(state, "PAID = 1;"))).backfill()
-	var verdict error
 	if got := spellColumn(readRows(t, x.files[0].data)[0], column.FirstTypedID); got != "PAID" {
-		verdict = fmt.Errorf("the row has %s", got)
+		t.Errorf("the row has %s", got)
 	}
-	knownbug.Shows(t, verdict)
 }
 
 func TestANewFieldThatTakesAnothersNameHasItsDefaultInOlderRows(t *testing.T) {

@@ -43,7 +43,7 @@ const PauseWork = 1 << 20
 // A Rewriter writes one file again, under a layout that has grown since. Events,
 // offsets, commit times and holes stay as they are, but for Start and Drop.
 //
-// Invariant: but for Replace, no value in a typed column leaves it or changes. A row is shredded again only
+// Invariant: but for Replace and the digits of an enum's number, no value in a typed column leaves it or changes. A row is shredded again only
 // if it can gain, and keeps its old cells unless that fills more and disturbs none.
 // Shredding every row as if it were new would be simpler, but a field that a later
 // schema drops or retypes would then turn null in rows that queries have seen.
@@ -277,7 +277,7 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte, commitMillis int64) sh
 		return row
 	}
 	row := read()
-	filled, lost := r.compareCells()
+	filled, lost := r.compareCells(row)
 	if r.Replace && (row.Planned || value == nil) {
 		return r.replace(old, row, filled || lost)
 	}
@@ -286,13 +286,13 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte, commitMillis int64) sh
 		shredder.EmptyBorrowedLists = true
 		row = read()
 		shredder.EmptyBorrowedLists = false
-		filled, lost = r.compareCells()
+		filled, lost = r.compareCells(row)
 	}
 	better := filled || showsMore(row, old)
 	if !hasLeftovers { // its columns had everything, so it must stay typed
 		better = filled && row.Shape != nil
 	}
-	better = better || row.Lacks && old.Unfit == nil
+	better = better || row.Lacks && old.Unfit == nil || row.Approximate && row.Unfit == nil && admitsMore(row, old)
 	if !lost && better {
 		r.gained++
 		return row
@@ -340,15 +340,17 @@ func (r *Rewriter) undo(row shred.Row) {
 
 // compareCells reports whether the row that was just shredded shows more than
 // it did in any typed leaf, and whether anything that it showed is gone.
-func (r *Rewriter) compareCells() (filled, lost bool) {
+func (r *Rewriter) compareCells(row shred.Row) (filled, lost bool) {
 	vectors := r.writer.file.vectors
 	for i := ownLeaves; i < len(vectors); i++ {
 		if vectors[i].Leaf.ID == column.ExtraID {
 			continue
 		}
 		now, was := r.presence(i)
-		filled = filled || now > was
-		lost = lost || now < was || r.oldValues(i) > 0 && !r.keepsValues(i)
+		kept := r.oldValues(i) == 0 || r.keepsValues(i)
+		named := !kept && row.NamedLater && r.namesDigits(i)
+		filled = filled || now > was || named
+		lost = lost || now < was || !kept && !named
 	}
 	return filled, lost
 }
@@ -384,6 +386,28 @@ func (r *Rewriter) keepsValues(leaf int) bool {
 		}
 	}
 	return next == end
+}
+
+// namesDigits reports whether a leaf's new values are its old ones, but for symbols in the place of numbers.
+func (r *Rewriter) namesDigits(leaf int) bool {
+	source := r.sources[leaf].leaf
+	was, now := &r.old.vectors[source], &r.writer.file.vectors[leaf]
+	if !now.Leaf.HoldsBytes || now.Values()-r.before[leaf].Value != r.oldValues(leaf) {
+		return false
+	}
+	isNumber := func(cell []byte) bool { return len(cell) > 0 && len(bytes.Trim(cell, "-0123456789")) == 0 }
+	for i := range r.oldValues(leaf) {
+		old, cell := was.At(r.from[source].Value+i), now.At(r.before[leaf].Value+i)
+		if !bytes.Equal(old, cell) && (!isNumber(old) || isNumber(cell)) {
+			return false
+		}
+	}
+	return true
+}
+
+// admitsMore reports whether a row tells of an inexact cell that old does not.
+func admitsMore(row, old shred.Row) bool {
+	return old.Unfit == nil && (len(row.Extra) > len(old.Extra) || row.Shape == nil && old.Shape != nil)
 }
 
 // showsMore reports whether a row is better than old, though it has the same typed values.

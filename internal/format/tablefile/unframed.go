@@ -21,7 +21,7 @@ func (r *Rewriter) versionsOf(old shred.Row, value, schemaHeader []byte) (ids []
 			r.writer.work.Entries += int64(row.Entries)
 			continue
 		}
-		if _, lost := r.compareCells(); !lost {
+		if _, lost := r.compareCells(row); !lost {
 			ids = append(ids, id)
 		}
 		r.undo(row)

@@ -137,8 +137,12 @@ func (w *Writer) Work() Work { return w.work }
 func (w *Writer) SkipAudit() { w.shredder.SkipAudit = true }
 
 func (w *Writer) sumNewCells() {
+	if w.file.levels == nil {
+		w.file.levels = make([]levelSum, len(w.file.vectors))
+	}
 	for i := range w.file.vectors {
 		v := &w.file.vectors[i]
+		w.file.levels[i].add(v)
 		w.file.cells += sumCells(v, w.summed[i])
 		w.summed[i] = v.Values()
 	}
@@ -148,6 +152,7 @@ func (w *Writer) endGroup() {
 	w.sumNewCells()
 	w.file.endGroup()
 	clear(w.summed)
+	clear(w.file.levels)
 }
 
 // AddHole appends the offsets from first up to, but without, end, which have no
@@ -329,6 +334,7 @@ func (w *Writer) Reset() {
 	w.rows = 0
 	w.last = Run{}
 	clear(w.summed)
+	clear(w.file.levels)
 	w.badShapes = 0
 	w.overBound = 0
 	w.work = Work{}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/idl"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // Earlier releases stored some Protobuf descriptors as another schema, a misprint. Nothing in its text tells
@@ -44,4 +45,21 @@ func (s *Set) parseAsMeant(subject string, id ID) (*idl.Schema, error) {
 		}
 	})
 	return idl.Parse(schema.Type, schema.Text, needs)
+}
+
+// misprints returns those of a layout's schemas that have turned out to be misprints, or import one.
+// Only the table's own subject counts, or anybody could give its rows errors.
+func (s *Set) misprints(l shred.Layout, subject string) (ids []int) {
+	for _, p := range l.Plans {
+		schema := s.byID[ID(p.SchemaID)]
+		if schema == nil || p.Type != shred.Protobuf {
+			continue
+		}
+		isMisprint := s.Subject(subject).Mended[schema.ID] != 0
+		s.eachNeeded(schema, func(r Reference, _ *Schema) { isMisprint = isMisprint || s.Subject(r.Subject).Mended[r.ID] != 0 })
+		if isMisprint {
+			ids = append(ids, p.SchemaID)
+		}
+	}
+	return ids
 }

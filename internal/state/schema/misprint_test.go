@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/idl"
+	kafka "github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 )
 
 // order returns a descriptor in which a nested type hides an outer one, and what an earlier release kept for it.
@@ -109,6 +112,24 @@ func TestAChangedDescriptorMayFollowTheMisprintOfTheOneBefore(t *testing.T) {
 		changed, _ := order(more)
 		if _, err := r.Register(ctx, "orders-value", changed); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestTheRowsOfAMisprintHaveAnError(t *testing.T) {
+	r := New(newConfig())
+	descriptor, misprint := order("")
+	old := registerAsEarlier(r, "orders-value", misprint)
+	before, _ := foldOrders(r, shred.Layout{Extra: true}, nil)
+	meant := must(r.Register(ctx, "orders-value", descriptor))
+	for id, want := range map[ID]int64{old.ID: 1, meant.ID: 0} {
+		value := []byte{0, 0, 0, 0, byte(id), 0}
+		layout, _ := foldOrders(r, before, value)
+		writer := must(tablefile.NewWriter(layout))
+		must(0, writer.Add(0, 0, 0, &kafka.Record{Value: value}))
+		_, info, err := writer.Finish()
+		if got := column.Filled(info.Stats, column.ErrorID); err != nil || got != want || layout.Refilled() <= before.Version {
+			t.Errorf("schema %d gives %d errors, after the refill %d (%v)", id, got, layout.Refilled(), err)
 		}
 	}
 }

@@ -54,7 +54,8 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	layout.Aliases = s.aliases(layout, sighted)
 	layout.Unframed = s.unframed(topicName+valueSuffix, layout)
 	layout = r.withKeys(s, topicName, owner, layout, old.Version+1)
-	hasGrown := len(layout.Aliases) > len(old.Aliases) || len(layout.Keys) > len(old.Keys)
+	layout = layout.WithMisprints(s.misprints(layout, topicName+valueSuffix), old.Version+1)
+	hasGrown := len(layout.Aliases) > len(old.Aliases) || len(layout.Keys) > len(old.Keys) || len(layout.Misprints) > len(old.Misprints)
 	if hasGrown || !slices.Equal(layout.Foreign, old.Foreign) || !slices.Equal(layout.Unframed, old.Unframed) {
 		layout.Version = max(layout.Version, old.Version+1)
 	}
