@@ -22,10 +22,6 @@ func TestAnOldLibrdkafkaLogsInBySCRAM(t *testing.T) {
 	play(t, "secured/old-librdkafka-cannot-log-in-by-scram")
 }
 
-func TestANodeThatCannotRollForwardSaysWhy(t *testing.T) {
-	play(t, "damage/no_word_of_why_a_node_waits.py")
-}
-
 func TestWithoutCompactorsATopicIsServedForThreeHours(t *testing.T) {
 	play(t, "core/topic-is-refused-long-before-three-hours")
 }

@@ -21,7 +21,3 @@ func TestDuckDBWithASlowClockReadsTheNewestSnapshot(t *testing.T) {
 func TestAKafkaJSRewindOutlastsAPauseOfTheCatalog(t *testing.T) {
 	play(t, "clients/kafkajs-rewind-in-a-catalog-pause", "--monitor")
 }
-
-func TestAnOutsideEtcdThatIsPutBackMemberByMemberGivesNoOldAnswer(t *testing.T) {
-	play(t, "operator/member_by_member.py")
-}

@@ -43,7 +43,7 @@ func (b *Broker) Ready(context.Context) error {
 	case !p.router.Announced():
 		return errors.New("not in the catalog's list of brokers")
 	}
-	return p.users.Ready()
+	return errors.Join(p.member.Ready(), p.users.Ready())
 }
 
 // Run serves until ctx ends, and then drains: it sends clients elsewhere and

@@ -76,7 +76,7 @@ func (c *Config) MergeBytes() int64 { return fold.Lendable(c.foldBytes()) }
 // A Compactor is one node.
 type Compactor struct {
 	cfg     Config
-	working atomic.Bool
+	working atomic.Pointer[cluster.Cluster] // nil until it has joined
 	// awaitedUpgrade is why the compactor waits for `tarn upgrade`. It points to nil if it does not.
 	awaitedUpgrade atomic.Pointer[error]
 }
@@ -89,10 +89,11 @@ func (c *Compactor) Ready(context.Context) error {
 	if reason := c.awaitedUpgrade.Load(); reason != nil && *reason != nil {
 		return *reason
 	}
-	if !c.working.Load() {
+	member := c.working.Load()
+	if member == nil {
 		return errors.New("waiting for the catalog and the store")
 	}
-	return nil
+	return member.Ready()
 }
 
 // Run works until ctx ends. It fails only if trying again cannot help.
@@ -118,7 +119,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	cat := member.Catalog()
 	if member.ReadOnly() {
 		cfg.Logger.Warn(cluster.ErrReadOnly.Error())
-		c.working.Store(true) // idle, and nothing is wrong with it
+		c.working.Store(member) // idle, and nothing is wrong with it
 		if err := member.AwaitWritable(ctx); err != nil {
 			return err
 		}
@@ -208,8 +209,8 @@ func (c *Compactor) run(ctx context.Context) error {
 	parts.Go(func() error { return member.Run(ctx) })
 	parts.Go(func() error { return recorder.Run(ctx) })
 	parts.Go(func() error { return sweeper.Run(ctx) })
-	c.working.Store(true)
-	defer c.working.Store(false)
+	c.working.Store(member)
+	defer c.working.Store(nil)
 	cfg.Logger.Info("compactor is ready", "name", cfg.Name)
 	return parts.Wait()
 }

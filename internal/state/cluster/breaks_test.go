@@ -65,6 +65,9 @@ func TestANodeThatTimesItsCallsHearsOfBreaks(t *testing.T) {
 		if c.doubts.countLapses() == before {
 			t.Error("the break is no lapse")
 		}
+		if client.wary.Load() == f.bundled {
+			t.Errorf("newcomers are distrusted: %v", client.wary.Load())
+		}
 	})
 }
 

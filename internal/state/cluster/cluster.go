@@ -111,6 +111,7 @@ type Cluster struct {
 	eras      *eras
 	lease     *lease
 	upgrading upgrading
+	obstacle  atomic.Pointer[obstacle]
 	onCommit  atomic.Pointer[func(catalog.Txn, catalog.Result)]
 
 	generation atomic.Uint32
@@ -155,6 +156,9 @@ func joinAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store
 		return nil, err
 	}
 	c.doubts.meet(incarnation.Value)
+	if incarnation.Revision == 0 {
+		catalog.DistrustNewcomers(cat)
+	}
 	if err := c.Verify(ctx); err != nil {
 		return nil, err
 	}

@@ -49,7 +49,10 @@ type catalogClient struct {
 	// before, if set, may hold up or refuse each commit.
 	before atomic.Pointer[func(catalog.Txn) error]
 	breaks atomic.Int64
+	wary   atomic.Bool
 }
+
+func (c *catalogClient) DistrustNewcomers() { c.wary.Store(true) }
 
 func (c *catalogClient) Breaks() int64 { return c.breaks.Load() }
 
@@ -252,6 +255,23 @@ func TestAnotherNodeGoesOnWhereOneFailsToRollForward(t *testing.T) {
 		f.restartCatalog()
 		if took := f.appendAll(f.nodes...); took > 6*time.Second {
 			t.Errorf("they took %v", took)
+		}
+	})
+}
+
+func TestANodeThatCannotRollForwardSaysWhy(t *testing.T) {
+	forEachFleet(t, func(t *testing.T, f *fleet) {
+		m, denied := f.start(1), errors.New("access denied")
+		m.RollForwardWith(func(context.Context, Era, CommitFunc) error { return denied })
+		f.restartCatalog()
+		time.Sleep(time.Minute)
+		if err := m.Ready(); !errors.Is(err, denied) {
+			t.Errorf("while it is denied: %v", err)
+		}
+		m.RollForwardWith(func(context.Context, Era, CommitFunc) error { return nil })
+		f.appendAll(m)
+		if err := m.Ready(); err != nil {
+			t.Errorf("once it serves: %v", err)
 		}
 	})
 }

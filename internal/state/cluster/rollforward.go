@@ -273,7 +273,9 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 		return nil // the next read tells what is left to do
 	case err != nil:
 		c.eras.quest.failedAt = time.Now()
-		return fmt.Errorf("committing the claims that the catalog lacks: %w", err)
+		err = fmt.Errorf("committing the claims that the catalog lacks: %w", err)
+		c.noteObstacle(ctx, err)
+		return err
 	}
 
 	// This comes first, so that nobody is let into the era that has ended.
@@ -282,6 +284,32 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	}
 	c.doubts.clearLapses(lapse)
 	_ = c.answer(ctx) // or Run does, which a node that is starting has yet to call
+	return nil
+}
+
+// An obstacle is why this node could not roll forward from an era.
+type obstacle struct {
+	era Era
+	err error
+}
+
+func (c *Cluster) noteObstacle(ctx context.Context, err error) {
+	if ctx.Err() != nil {
+		return
+	}
+	era, _ := c.CurrentEra()
+	c.obstacle.Store(&obstacle{era, err})
+	c.complaints.Do(func() {
+		c.log.Warn("cannot check the catalog against the newest segments, so nothing is served; will retry", "error", err)
+	})
+}
+
+// Ready returns why the node has failed to roll forward, for as long as that keeps it from serving. It never blocks.
+func (c *Cluster) Ready() error {
+	era, _ := c.CurrentEra()
+	if last := c.obstacle.Load(); last != nil && last.era == era && !c.doubts.mayServe() {
+		return last.err
+	}
 	return nil
 }
 

@@ -26,6 +26,7 @@ const (
 	probeTimeout    = 400 * time.Millisecond // doubled while nobody answers in time
 	maxProbeTimeout = 4 * time.Second
 	slowCall        = 250 * time.Millisecond // a call that takes longer prompts a probe
+	vetEvery        = time.Second            // while a newcomer is connected
 	warnEvery       = 30 * time.Second
 	leaderPatience  = time.Second // at the start; more than the longest pause between two dials
 )
@@ -38,8 +39,9 @@ var (
 
 // A route is the choice of one member during one leader's term.
 type route struct {
-	member *etcdMember
-	term   uint64
+	member   *etcdMember
+	term     uint64
+	leaderID uint64
 	// etcdID is etcd's own id for the cluster that the member belongs to.
 	etcdID uint64
 	// current ends when calls move elsewhere. Reads and watches follow at once.
@@ -55,6 +57,7 @@ type route struct {
 type router struct {
 	open    context.Context
 	members []*etcdMember
+	links   *links
 	log     *slog.Logger
 	metrics etcdMetrics
 	prompt  chan struct{}
@@ -69,10 +72,10 @@ type router struct {
 	depose context.CancelFunc
 }
 
-func newRouter(open context.Context, members []*etcdMember, log *slog.Logger, metrics etcdMetrics) *router {
+func newRouter(open context.Context, links *links, log *slog.Logger, metrics etcdMetrics) *router {
 	return &router{
-		open: open, members: members, log: log, metrics: metrics, roll: newRoll(members),
-		prompt: make(chan struct{}, 1), usable: make(chan struct{}),
+		open: open, members: links.members, links: links, log: log, metrics: metrics, roll: newRoll(links.members),
+		prompt: links.prompt, usable: make(chan struct{}),
 	}
 }
 
@@ -166,11 +169,14 @@ func (r *router) hold() {
 	}
 }
 
-func (r *router) use(m *etcdMember, term, etcdID uint64) {
+func (r *router) use(found probeAnswer) {
+	m, term, etcdID := found.member, found.status.RaftTerm, found.etcdID()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if old := r.route; old == nil || old.member != m || old.term != term || old.etcdID != etcdID {
-		next := &route{member: m, term: term, etcdID: etcdID}
+	sameLeader := r.route.hasLeaderOf(found.status)
+	r.links.moveTo(m, sameLeader)
+	if old := r.route; !sameLeader || old.member != m {
+		next := &route{member: m, term: term, leaderID: found.status.Leader, etcdID: etcdID}
 		if old != nil {
 			old.retire()
 			r.metrics.reroutes.Inc()
@@ -217,12 +223,16 @@ func (r *router) run() {
 			r.space.used.Store(best.status.DbSizeInUse)
 			r.space.quota.Store(best.status.DbSizeQuota)
 			if !r.staysWithLeader(best) {
-				r.use(best.member, best.status.RaftTerm, best.etcdID())
+				r.use(best)
 			}
 			r.promptRecount(best)
 			timeout, lastWell = probeTimeout, time.Now()
 			if wait = backoff.Jitter(probeEvery); !best.leads() {
 				wait = slowCall // its leader may be about to be replaced
+			}
+			// Only run changes the route.
+			if r.links.vet(r.open, r.route) {
+				wait = min(wait, vetEvery)
 			}
 			if alarms := alarmsOf(best.status); len(alarms) > 0 {
 				warn("the catalog reports an alarm; see docs/operate/catalog.md", "alarms", strings.Join(alarms, "; "))
