@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -55,6 +56,7 @@ type disk struct {
 	dir      string
 	capacity int64
 	lock     *os.File
+	witness  *witness
 	sync     func(path string) error // tests watch it
 	stored   atomic.Int64            // bytes
 
@@ -64,11 +66,11 @@ type disk struct {
 	index btree.Map[string, object]
 }
 
-func openDisk(dir string, id Identity, capacity int64) (_ *disk, err error) {
+func openDisk(dir string, id Identity, capacity int64, log *slog.Logger) (_ *disk, err error) {
 	if err := checkIdentity(dir, id); err != nil {
 		return nil, err
 	}
-	d := &disk{dir: dir, capacity: capacity, sync: syncPath}
+	d := &disk{dir: dir, capacity: capacity, sync: syncPath, witness: newWitness(dir, id)}
 	if d.lock, err = os.Open(filepath.Join(dir, identityFile)); err != nil {
 		return nil, err
 	}
@@ -85,10 +87,18 @@ func openDisk(dir string, id Identity, capacity int64) (_ *disk, err error) {
 			return nil, fmt.Errorf("cannot read the objects in %s; refusing to serve: %w", dir, err)
 		}
 	}
+	if err := d.witness.open(dir); errors.Is(err, errNoWitness) {
+		log.Warn("cannot keep count of PUTs beside the folder", "error", err)
+	} else if err != nil {
+		return nil, err
+	}
 	return d, nil
 }
 
-func (d *disk) close() { _ = d.lock.Close() }
+func (d *disk) close() {
+	d.witness.close()
+	_ = d.lock.Close()
+}
 
 // load indexes a shard's objects, and removes the drafts that a crash left.
 func (d *disk) load(root string) error {
@@ -96,6 +106,10 @@ func (d *disk) load(root string) error {
 	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
+		}
+		if strings.HasPrefix(entry.Name(), tallyPrefix) {
+			d.witness.load(root, path)
+			return nil
 		}
 		if strings.HasPrefix(entry.Name(), draftPrefix) {
 			return os.Remove(path)
@@ -179,9 +193,17 @@ func (d *disk) publish(draft string, o object) error {
 		d.stored.Add(o.Size - old.Size)
 	}
 	unlock()
+	if err != nil {
+		return err
+	}
+
+	number, err := d.witness.tally(root)
 	for err == nil && path != root {
 		path = filepath.Dir(path)
 		err = d.sync(path)
+	}
+	if err == nil {
+		d.witness.confirm(number)
 	}
 	return err
 }

@@ -13,25 +13,47 @@ import (
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
-func TestNodeRefusesAnOlderCopyOfItsOwnDisk(t *testing.T) {
+// startOnOlderCopy puts back a folder that has the node's, and returns an error if the node then denies an object.
+func startOnOlderCopy(t *testing.T, folderOf func(dir string) string) error {
 	store := s3test.Start(t, 1)
 	cfg, old := store.Nodes[0].Config, filepath.Join(t.TempDir(), "old")
-	if err := os.CopyFS(old, os.DirFS(cfg.Dir)); err != nil {
+	cfg.Registerer = nil
+	cfg.Dir = filepath.Join(t.TempDir(), "disk")
+	folder := folderOf(cfg.Dir)
+	if err := s3.Format(cfg.Dir, cfg.Identity); err != nil {
 		t.Fatal(err)
 	}
-	want(t, signed(store.URLs[0], "PUT", "key", "data"), 200, "")
-	store.Nodes[0].Stop()
-	if err := errors.Join(os.RemoveAll(cfg.Dir), os.Rename(old, cfg.Dir)); err != nil {
-		t.Fatal(err)
+	// answer starts the node for one request. It returns zero if the node refuses its disk.
+	answer := func(method, key, body string) int {
+		node, err := s3.New(cfg)
+		if err != nil {
+			return 0
+		}
+		defer node.Close()
+		reply := httptest.NewRecorder()
+		node.ServeHTTP(reply, signed(store.URLs[0], method, key, body))
+		return reply.Code
 	}
 
-	var verdict error
-	cfg.Registerer = nil
-	if node, err := s3.New(cfg); err == nil {
-		reply := httptest.NewRecorder()
-		if node.ServeHTTP(reply, signed(store.URLs[0], "GET", "key", "")); reply.Code == http.StatusNotFound {
-			verdict = errors.New("it starts, and calls an object missing that it has confirmed")
-		}
+	first := answer("PUT", "first", "data")
+	err := os.CopyFS(old, os.DirFS(folder))
+	put, got := answer("PUT", "key", "data"), answer("GET", "key", "")
+	if err = errors.Join(err, os.RemoveAll(folder), os.Rename(old, folder)); err != nil || first != 200 || put != 200 || got != 200 {
+		t.Fatal(first, put, got, err)
 	}
-	knownbug.Shows(t, verdict)
+	if answer("GET", "key", "") == http.StatusNotFound {
+		return errors.New("it starts, and calls an object missing that it has confirmed")
+	}
+	return nil
+}
+
+func TestNodeRefusesAnOlderCopyOfItsOwnDisk(t *testing.T) {
+	if err := startOnOlderCopy(t, filepath.Clean); err != nil {
+		t.Error(err)
+	}
+}
+
+// All that the node can read is then as it was before the PUT.
+func TestNodeRefusesAnOlderCopyOfItsWholeVolume(t *testing.T) {
+	knownbug.Shows(t, startOnOlderCopy(t, filepath.Dir))
 }

@@ -65,7 +65,7 @@ type Server struct {
 	metrics    *metrics
 }
 
-// New opens a node's disk. It fails if that is empty, or another node's.
+// New opens a node's disk. It fails if that is empty, another node's, or an older copy.
 func New(cfg Config) (*Server, error) {
 	id := cfg.Identity
 	if id.Node < 0 || id.Node >= id.Nodes || max(len(cfg.Peers), 1) != id.Nodes {
@@ -93,7 +93,7 @@ func New(cfg Config) (*Server, error) {
 	if err := s.connectPeers(); err != nil {
 		return nil, err
 	}
-	if s.disk, err = openDisk(cfg.Dir, id, cfg.Capacity); err != nil {
+	if s.disk, err = openDisk(cfg.Dir, id, cfg.Capacity, cfg.Logger); err != nil {
 		return nil, err
 	}
 	s.metrics = newMetrics(cfg.Registerer, s.disk)

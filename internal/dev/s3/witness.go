@@ -1,0 +1,123 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// tallyPrefix begins the name of an empty file in a shard, which ends with the number of the shard's newest PUT.
+// A name needs no sync beyond that of the PUT's folder. Earlier releases take it for a draft.
+const tallyPrefix = draftPrefix + "puts-"
+
+// A witness tells a disk from an older copy of it, which would answer "no such key" for objects that it has confirmed.
+// Nothing in the folder can, so a file beside the folder has the number of the newest confirmed PUT.
+//
+// That file is written after the disk's own number is durable, and is never synced. So it may lag, but is never ahead.
+type witness struct {
+	id      Identity
+	file    *os.File          // nil if the folder's parent takes none
+	tallies map[string]*tally // by the shard's path
+	puts    atomic.Uint64
+
+	mu        sync.Mutex
+	confirmed uint64
+}
+
+type tally struct {
+	mu   sync.Mutex
+	path string
+}
+
+func newWitness(dir string, id Identity) *witness {
+	w := &witness{id: id, tallies: map[string]*tally{}}
+	for shard := range shards {
+		w.tallies[shardPath(dir, shard)] = new(tally)
+	}
+	return w
+}
+
+func witnessPath(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	return dir + ".puts", err
+}
+
+// load takes note of a tally on the disk.
+func (w *witness) load(shard, path string) {
+	number, _ := strconv.ParseUint(strings.TrimPrefix(filepath.Base(path), tallyPrefix), 10, 64)
+	w.tallies[shard].path = path
+	w.puts.Store(max(w.puts.Load(), number))
+}
+
+// errNoWitness does not keep a node from serving. Its folder may be all that it can write to.
+var errNoWitness = errors.New("an older copy of this node's folder would not be noticed")
+
+// open fails if the tallies that were loaded are those of an older copy.
+func (w *witness) open(dir string) error {
+	path, err := witnessPath(dir)
+	if err != nil {
+		return err
+	}
+	if w.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return fmt.Errorf("%w: %w", errNoWitness, err)
+	}
+	stored, err := io.ReadAll(w.file)
+	if err != nil {
+		return err
+	}
+	if digits, owner, _ := strings.Cut(string(stored), " "); strings.HasPrefix(owner, w.id.String()) {
+		w.confirmed, _ = strconv.ParseUint(digits, 10, 64)
+	}
+
+	if w.puts.Load() == 0 {
+		// The disk is new, or an earlier release had it last.
+		w.puts.Store(w.confirmed)
+		_, err := w.tally(shardPath(dir, 0))
+		if err != nil {
+			return fmt.Errorf("%w: %w", errNoWitness, err)
+		}
+	}
+	if w.puts.Load() < w.confirmed {
+		return fmt.Errorf("%s is an older copy of the disk of %v, and lacks objects that it has confirmed; refusing to serve. "+
+			"Put its newest disk back or, only if the catalog was put back with it, delete %s", dir, w.id, path)
+	}
+	return nil
+}
+
+// tally gives a number to a PUT whose object is in place. The shard must be synced before confirm.
+func (w *witness) tally(shard string) (number uint64, _ error) {
+	t := w.tallies[shard]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	number = w.puts.Add(1)
+	next := filepath.Join(shard, fmt.Sprint(tallyPrefix, number))
+	if os.Rename(t.path, next) != nil {
+		// This is the shard's first.
+		if err := os.WriteFile(next, nil, 0o600); err != nil {
+			return 0, err
+		}
+	}
+	t.path = next
+	return number, nil
+}
+
+func (w *witness) confirm(number uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.file != nil && number > w.confirmed {
+		w.confirmed = number
+		_, _ = w.file.WriteAt(fmt.Appendf(nil, "%020d %v\n", number, w.id), 0) // the object is safe all the same
+	}
+}
+
+func (w *witness) close() {
+	if w.file != nil {
+		_ = w.file.Close()
+	}
+}
