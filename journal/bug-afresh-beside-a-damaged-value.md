@@ -11,5 +11,10 @@ Found by the author, as a cost of [another fix](bug-p70-new-topic-beside-a-damag
 
 **Cost.** Nothing new is stored. Beside a damaged value, the first image can be 30 s later, and its node holds older images in memory meanwhile. It looks only once.
 
-**Still open** if no image has the value, as when it was damaged as soon as it was written: `TestAValueThatNoImageHasStopsNoTopicWhenTheTranscriptBeginsAfresh`, expected to fail.
-Not tried: to let events go on whenever a restore could go back to an older image. That may be a root of level 1, and carrying topics over from one has not been shown to be safe.
+## If no image has the value
+
+Producers still waited then, though they go on beside the same damage while the cursor lasts. All that the lost cursor knew was that a restore can go back to a whole image.
+The first image now finds that out as a restore would, for the price of reading the images once more: `TestAValueThatNoImageHasStopsNoTopicWhenTheTranscriptBeginsAfresh`.
+
+**Still open** if the epoch has no whole image of level 4 or later: `TestAValueThatIsDamagedBeforeTheEpochsFirstImageStopsNoTopic`, expected to fail.
+An event that was acknowledged then might not outlive the catalog. Not tried: a restore that goes back to an empty catalog, and carries everything over.

@@ -25,6 +25,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // flippedBit moves a generation on by twelve days.
@@ -248,30 +249,47 @@ func TestADamagedFenceStopsNoWriteWithoutACompactor(t *testing.T) {
 	})
 }
 
+func (n *tenant) trimBesideDamage(worsen func(key string)) error {
+	// The damaged lane is not the one that is written to, so no producer's need brings on the mend.
+	client := n.kafkaClient(kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()))
+	must(kadm.NewClient(client).CreateTopic(n.t.Context(), 2*lane.Slots, -1, nil, "wide"))
+	must(0, client.ProduceSync(n.t.Context(), &kgo.Record{Topic: "wide", Partition: 2*lane.Slots - 1}).FirstErr())
+	client.Close()
+	busy := func() {
+		for range 10 {
+			n.write()
+			time.Sleep(5 * time.Second)
+		}
+	}
+	busy()
+	key := n.stopAndDamage("checkpoint/#")
+	worsen(key)
+	if strings.HasSuffix(key, "0") {
+		n.t.Fatalf("%s is not of another lane of the band", key)
+	}
+	newest := n.keysByKind()["band/#/#"]
+	n.restartAll(n.nodes)
+	time.Sleep(rejoinTime)
+	busy()
+	if must(catalog.Get(n.t.Context(), n.catalog, newest)).Revision != 0 {
+		return fmt.Errorf("%s has not been trimmed", newest)
+	}
+	return nil
+}
+
 func TestABandIsTrimmedThoughOneLanesCheckpointKeyIsDamaged(t *testing.T) {
 	withTenant(t, func(n *tenant) {
-		// The damaged lane is not the one that is written to, so no producer's need brings on the mend.
-		client := n.kafkaClient(kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()))
-		must(kadm.NewClient(client).CreateTopic(n.t.Context(), 2*lane.Slots, -1, nil, "wide"))
-		must(0, client.ProduceSync(n.t.Context(), &kgo.Record{Topic: "wide", Partition: 2*lane.Slots - 1}).FirstErr())
-		client.Close()
-		busy := func() {
-			for range 10 {
-				n.write()
-				time.Sleep(5 * time.Second)
-			}
+		if err := n.trimBesideDamage(func(string) {}); err != nil {
+			n.t.Errorf("%v\n%s", err, n.lastNotes())
 		}
-		busy()
-		if key := n.stopAndDamage("checkpoint/#"); strings.HasSuffix(key, "0") {
-			n.t.Fatalf("%s is not of another lane of the band", key)
-		}
-		newest := n.keysByKind()["band/#/#"]
-		n.restartAll(n.nodes)
-		time.Sleep(rejoinTime)
-		busy()
-		if must(catalog.Get(n.t.Context(), n.catalog, newest)).Revision != 0 {
-			n.t.Errorf("%s has not been trimmed\n%s", newest, n.lastNotes())
-		}
+	})
+}
+
+func TestABandIsTrimmedThoughNoImageHasItsDamagedCheckpoint(t *testing.T) {
+	withTenant(t, func(n *tenant) {
+		knownbug.Shows(n.t, n.trimBesideDamage(func(key string) {
+			must(n.catalog.Commit(n.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(key, []byte("damaged as it was written"))}}))
+		}))
 	})
 }
 

@@ -544,6 +544,7 @@ func TestAnEarlierValueDoesNotPassForADamagedOneWhenTheTranscriptBeginsAfresh(t 
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		_ = beginAfreshBesideDamage(s, 1, 2) // whether events wait is the next test's matter
+		s.storeNewestSegments()
 		if err := s.node(false).Record(s.ctx); !errors.Is(err, envelope.ErrCorrupt) {
 			t.Errorf("the value counts as backed up: %v", err)
 		}
@@ -551,11 +552,23 @@ func TestAnEarlierValueDoesNotPassForADamagedOneWhenTheTranscriptBeginsAfresh(t 
 }
 
 func TestAValueThatNoImageHasStopsNoTopicWhenTheTranscriptBeginsAfresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		if err := beginAfreshBesideDamage(s, 1, 2); err != nil {
+			t.Fatal(err)
+		}
+		if found := s.find(); len(found.Root.In(topic.Key("t"))) != 1 {
+			t.Errorf("a restore lacks the topic: %v", found.Damaged)
+		}
+	})
+}
+
+func TestAValueThatIsDamagedBeforeTheEpochsFirstImageStopsNoTopic(t *testing.T) {
 	var verdict error
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		verdict = beginAfreshBesideDamage(s, 1, 2)
-		s.find()
+		s.write(s.member, catalog.Put("access/user/u", value(1)))
+		verdict = beginAfreshBesideDamage(s)
 	})
 	knownbug.Shows(t, verdict)
 }

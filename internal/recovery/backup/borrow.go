@@ -13,7 +13,7 @@ import (
 const borrowTimeout = 30 * time.Second
 
 // borrow completes a transcript's first Image with those damaged values that older Images
-// of its epoch have. Nothing is confirmed until the transcript has once lacked none.
+// of its epoch have. Nothing is confirmed until some Image has lacked none.
 // What is not found in time stays owed.
 func (d *draft) borrow(ctx context.Context, store objstore.Store) error {
 	wanted := map[string]*catalog.Item{}
@@ -46,7 +46,19 @@ func (d *draft) borrow(ctx context.Context, store objstore.Store) error {
 			break
 		}
 	}
+	if len(wanted) > 0 {
+		d.findFallback(ctx, store)
+	}
 	return nil
+}
+
+// findFallback learns what the cursor before would have said: the revision to which a restore can go back for
+// want of the owed values. Events then go on beside those. Topics are not carried over from an Image without claims.
+func (d *draft) findFallback(ctx context.Context, store objstore.Store) {
+	found, err := Find(ctx, store, d.image.Cluster.ID)
+	if err == nil && found.Root.Cluster == d.image.Cluster && found.Root.Level >= firstWithClaims {
+		d.after.sound = min(found.Root.Revision, d.image.Revision)
+	}
 }
 
 // takeFrom fills in those wanted items that an Image has at their very revision, and removes them from wanted.
