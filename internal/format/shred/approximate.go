@@ -59,7 +59,7 @@ func (s *Shredder) keepBeside(f *field, text []byte) {
 func (s *Shredder) noteCoerced(f *field, value []byte) {
 	// Plain JSON follows the latest schema, which an old row may never have had to obey.
 	mayBeOlder := s.followed == nil && s.boundForOldRows != nil
-	if f.borrowed || s.undeclared || mayBeOlder || f.allows(value) || s.isUnnamed(f) {
+	if f.borrowed || f.Adopted || s.undeclared || mayBeOlder || f.allows(value) || s.isUnnamed(f) {
 		return
 	}
 	if _, size := nonFiniteAt(value); size > 0 && f.OrNumber {

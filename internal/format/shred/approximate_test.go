@@ -53,3 +53,16 @@ func TestUnframedProtobufIsNotCutToFitANewerVersion(t *testing.T) {
 	example{"wide, of no version", wide, noID, nil}.run(t, alone)
 	example{"repeated, of no version", twice, noID, nil}.run(t, alone)
 }
+
+func TestAnUpgradeRereadsOnlyTheTablesThatMayHideInexactCells(t *testing.T) {
+	for _, s := range []Schema{protobufFile(1, orderMessage), {ID: 1, Type: Avro, Text: `"long"`}} {
+		old, err := Evolve(Layout{Extra: true}, []Schema{s})
+		check(t, err)
+		old.Edition = 1
+		l := old.Reviewed(old.Version + 1)
+		l.Version++
+		if rereads := l.Refilled() == l.Version; rereads != (s.Type == Protobuf) || l.SettledSince(0) != l.Version {
+			t.Errorf("%s has the refills %+v", s.Type, l.Refills)
+		}
+	}
+}

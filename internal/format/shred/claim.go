@@ -127,11 +127,40 @@ func (c *claimer) groups() (groups []*group) {
 			g.follow(b)
 		}
 	}
+	c.followRenamesInJSON(groups, byMember)
 	// A whole value and a member that is called "value" are different things, and keep their columns' names.
 	if whole, member := byMember[jsonMember{wholeValue, bareName}], byMember[jsonMember{0, bareName}]; whole != nil && member != nil {
 		groups = slices.DeleteFunc(groups, func(g *group) bool { return g == whole || g == member })
 	}
 	return groups
+}
+
+// followRenamesInJSON gives each name of a renamed field the JSON members that have another of its names.
+func (c *claimer) followRenamesInJSON(groups []*group, byMember map[jsonMember]*group) {
+	inJSON := map[*group][]binding{}
+	for _, g := range groups {
+		for _, s := range g.sources {
+			if c.languageOf(s.plan) == JSON {
+				inJSON[g] = append(inJSON[g], s)
+			}
+		}
+	}
+	if len(inJSON) == 0 {
+		return
+	}
+	for _, g := range groups {
+		if inJSON[g] != nil {
+			continue
+		}
+		for _, s := range g.sources {
+			// If that name has passed to another field, nothing tells which the JSON meant.
+			other := byMember[jsonMember{g.member.parent, column.FoldCase(s.field.Name)}]
+			if inJSON[other] != nil && other.contested == nil {
+				g.sources = slices.Concat(inJSON[other], g.sources)
+				break
+			}
+		}
+	}
 }
 
 // add takes a nil group, of a name that has had no column.

@@ -95,13 +95,9 @@ func unnamedColumns(l Layout, members *jsonMembers) map[int]bool {
 // A value with such a member would otherwise leave the column of its name null without a word.
 func (f *field) noteForeign(reason string, counts func(*column.Node) bool) {
 	for _, n := range f.others {
-		if !counts(n) {
-			continue
+		if counts(n) {
+			f.addForeign(n.Name, reason)
 		}
-		if f.foreign == nil {
-			f.foreign = map[string]string{}
-		}
-		f.foreign[n.Name] = reason
 	}
 	for _, child := range f.children {
 		child.noteForeign(reason, counts)

@@ -194,6 +194,7 @@ func (s *Shredder) compileJSON(p *Field, whole []*Field) (*field, error) {
 	}
 	s.finishRoot(root)
 	root.noteForeign("no JSON Schema of the topic fills this column", s.isBeyondJSON)
+	root.noteNamesakes(s.madeUp)
 	return root, nil
 }
 
@@ -222,6 +223,7 @@ func (s *Shredder) echoesIn(parent *field, columns []*Field, filled map[int]bool
 		if filled[p.Column] {
 			continue
 		}
+		filled[p.Column] = true // a renamed field's column may be that of two members
 		echo := s.echoes[p.Column]
 		if echo == nil {
 			if echo, err = s.compileChild(parent, p); err != nil {

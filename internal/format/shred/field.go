@@ -27,7 +27,8 @@ type field struct {
 	names       [4]pattern // from prefixName on, unless the column has another name
 	prefixes    [prefixByte]string
 	byName      map[string]*field
-	foreign     map[string]string // by a member's name, why its column stays null: see noteForeign
+	respelled   map[string]*field // the borrowed members, by their names in one case: see namesakes.go
+	foreign     map[string]string // likewise, why a member's column stays null: see noteForeign
 	echoes      []*field          // the other columns of this member: see echo.go
 	echoed      bool              // one of them holds the whole of its latest value
 

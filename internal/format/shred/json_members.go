@@ -40,8 +40,8 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 			start, misfits := s.at, s.misfits
 			name := s.memberName()
 			member = f.byName[string(name)]
-			if member == nil && f.foreign[string(name)] != "" && s.peek() != 'n' {
-				s.noteLack(dotted(f.path, string(name)), f.foreign[string(name)])
+			if member == nil {
+				member = s.namesakeIn(f, name, instance)
 			}
 			if member == nil || s.broken {
 				s.leftoverMember(f, start, misfits)

@@ -12,6 +12,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/envelope"
 )
 
 // A key that names a schema is binary, and it is all that a tombstone has. So a table whose topic has key
@@ -28,6 +29,8 @@ const (
 
 	// A key whose text would be longer has none. Each element of a list repeats its fields' names.
 	maxKeyTextBytes = 1 << 20
+	// maxKeyPartsBytes bounds the Parts of all of a table's keys.
+	maxKeyPartsBytes = 32 << 10
 )
 
 // A KeySchema is all that is needed to read the keys that name one schema.
@@ -38,11 +41,48 @@ type KeySchema struct {
 	Layout *Layout `json:"layout,omitempty"`
 	// Single says that the schema is no record, so that its layout has the one column "value".
 	Single bool `json:"single,omitempty"`
+	// Parts has a layout for each Protobuf message that Layout lacks, as far as there was room. It
+	// is nil if an earlier release stored the schema. In one layout, their fields could lose their names.
+	Parts []Layout `json:"parts,omitzero"`
+}
+
+// lacksParts reports whether k is of Protobuf, and was stored by such a release.
+func (k KeySchema) lacksParts() bool {
+	return k.Parts == nil && k.Layout != nil && !slices.ContainsFunc(k.Layout.Plans, func(p Plan) bool { return p.Type == Avro })
+}
+
+// partsFor returns the Parts of a schema for l's keys, given its own layout.
+func (l Layout) partsFor(s Schema, own Layout) []Layout {
+	room := maxKeyPartsBytes
+	for _, k := range l.Keys {
+		room -= len(envelope.JSON(k.Parts))
+	}
+	parts := []Layout{}
+	messages, _ := compileMessages(s) // it has compiled for own
+	bytesLeft := maxRelatedBytes / 16
+	s.NoGuesses = true
+	for _, m := range messages {
+		if !own.LacksMessage(s.ID, m.index) {
+			continue
+		}
+		bytesLeft -= s.textBytes() + compileCostBytes
+		if bytesLeft < 0 || room <= 0 {
+			break
+		}
+		s.Messages = [][]int{m.index}
+		part, err := Evolve(Layout{Extra: true}, []Schema{s})
+		part.Aliases = own.Aliases
+		if size := len(envelope.JSON(part)); err == nil && len(part.Plans) > 0 && size <= room {
+			parts = append(parts, part)
+			room -= size
+		}
+	}
+	return parts
 }
 
 // KnowsKey reports whether l can read the keys of a schema.
 func (l Layout) KnowsKey(schemaID int) bool {
-	return slices.ContainsFunc(l.Keys, func(k KeySchema) bool { return k.ID == schemaID })
+	return slices.ContainsFunc(l.Keys, func(k KeySchema) bool { return k.ID == schemaID && !k.lacksParts() })
 }
 
 // WithKey returns l with a schema for keys, and with the KeyColumn. It leaves the Version to its caller,
@@ -59,6 +99,16 @@ func (l Layout) WithKey(s Schema, version int, guids ...uuid.UUID) (Layout, erro
 			own.Aliases = append(own.Aliases, SchemaName{ID: s.ID, GUID: guid})
 		}
 		key.Layout = &own
+	}
+	if s.Type == Protobuf {
+		key.Parts = l.partsFor(s, *key.Layout)
+	}
+	if i := slices.IndexFunc(l.Keys, func(k KeySchema) bool { return k.ID == s.ID }); i >= 0 {
+		l.Keys = slices.Delete(slices.Clone(l.Keys), i, i+1)
+		if len(key.Parts) == 0 { // no row gains
+			l.Keys = append(l.Keys, key)
+			return l, nil
+		}
 	}
 	if s.Type == Avro {
 		root := parseDeclarations(s)
@@ -108,6 +158,7 @@ type compiledKey struct {
 	KeySchema
 	shredder *Shredder // built when a key first names the schema
 	failed   bool      // it cannot be built
+	parts    []*compiledKey
 }
 
 func newKeyReader(l Layout, tree *column.Tree, vectors []column.Vector) (*keyReader, error) {
@@ -118,6 +169,9 @@ func newKeyReader(l Layout, tree *column.Tree, vectors []column.Vector) (*keyRea
 	k := &keyReader{vector: &vectors[node.Lo], schemas: map[SchemaName]*compiledKey{}}
 	for _, schema := range l.Keys {
 		compiled := &compiledKey{KeySchema: schema}
+		for i := range schema.Parts {
+			compiled.parts = append(compiled.parts, &compiledKey{KeySchema: KeySchema{ID: schema.ID, Layout: &schema.Parts[i]}})
+		}
 		k.schemas[SchemaName{ID: schema.ID}] = compiled
 		for _, guid := range schema.GUIDs {
 			k.schemas[SchemaName{GUID: guid}] = compiled
@@ -175,6 +229,14 @@ func (s *Shredder) addKey(row *Row) {
 
 // decode returns a key as JSON, or nil if it does not fit. It also returns the work that it took.
 func (k *compiledKey) decode(key, header []byte) (text []byte, entries int) {
+	if len(k.parts) > 0 {
+		message := messageOf(key, header)
+		for _, part := range k.parts {
+			if !part.Layout.LacksMessage(k.ID, message) {
+				return part.decode(key, header)
+			}
+		}
+	}
 	if k.shredder == nil && !k.failed {
 		k.failed = k.compile() != nil
 	}

@@ -24,6 +24,7 @@ func TestAKeyThatNamesASchemaIsShownAsText(t *testing.T) {
 		protobufFile(5, `message Key { string city = 1; int64 id = 2; } message Other { bool odd = 1; }`),
 		Schema{ID: 6, Type: JSON, Text: `{}`},
 		Schema{ID: 7, Type: Avro, Text: `"long"`},
+		protobufFile(8, `message Order { OrderId id = 1; } message OrderId { int32 id = 1; }`),
 	)
 	tb := evolvedTable(t, keyed, Schema{ID: 1, Text: `{"type":"record","name":"R","fields":[{"name":"city","type":"string"}]}`})
 	for _, c := range []struct {
@@ -41,6 +42,8 @@ func TestAKeyThatNamesASchemaIsShownAsText(t *testing.T) {
 		{key: frame(6, []byte(`"a\n"`)...), want: "a\n"},
 		{key: frame(6, '{')},
 		{key: frame(7, 3), want: "-2"},
+		{key: frame(8, 2, 2, 8, 7), want: `{"id":7}`},
+		{key: frame(8, 0, 0x0a, 2, 8, 7), want: `{"id":{"id":7}}`},
 		{key: frame(2, 0xa4)},
 		{key: frame(9, 2)},
 		{key: []byte("plain")},

@@ -163,6 +163,8 @@ type Field struct {
 	Sole     bool  `json:"sole,omitempty"`      // Protobuf: the root of the message that a value without an index is
 	// Allows is the type that a JSON Schema declares, if an inferred column may hold less. String stands for any. See outgrow.go.
 	Allows column.Kind `json:"allows,omitempty"`
+	// Adopted says that a JSON Schema lacks this inferred field.
+	Adopted bool `json:"adopted,omitempty"`
 	// Default is what an Implicit field has in place of zero, as it would be on the wire after its tag.
 	Default []byte `json:"default,omitempty"`
 

@@ -39,6 +39,7 @@ func (l *Layout) noteAllowed(first int, schemas map[int]Schema) {
 
 // allow compares f and all under it with what their schema declares.
 func (f *Field) allow(declared *Field, guessed map[int]bool) {
+	f.Adopted = false
 	isAny := declared.Wire == wireText
 	isOtherNumber := isNumber(f.Kind) && isNumber(declared.Kind) && f.Kind != declared.Kind
 	switch {
@@ -49,6 +50,9 @@ func (f *Field) allow(declared *Field, guessed map[int]bool) {
 		f.Allows = column.String
 	}
 	for _, child := range f.Fields {
+		// Each is adopted until its declaration is found.
+		child.Adopted = guessed[child.Column]
+		child.each(func(under *Field) { under.Adopted = guessed[under.Column] })
 		if isAny {
 			child.allow(declared, guessed)
 		}

@@ -20,6 +20,9 @@ func (l Layout) Reviewed(version int) Layout {
 	if plain, _ := l.unpacked(); slices.ContainsFunc(plain.Fills, func(f Fill) bool { return f.Factor != 0 }) {
 		l.Related = 0 // for hasFormerUnit
 	}
+	if len(l.Plans) > 1 && (l.Inferred != nil || l.PlainJSON != 0) {
+		l.Related = 0 // for followRenamesInJSON
+	}
 	if missed := l.mayHaveMissed(); len(missed) > 0 {
 		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: slices.Min(missed) - 1})
 		l.addGain(version, missed)

@@ -65,6 +65,7 @@ type Shredder struct {
 	numbers     map[string]*numbering    // likewise, by message
 	messageName string                   // of the Protobuf plan that is being followed
 	unnamed     map[int]bool             // see unnamedColumns
+	madeUp      map[int]string           // see madeUpNames
 	instance    uint64                   // counts the structs walked
 
 	boundForOldRows map[int]bool // the layout's boundColumns, if it is ForOldRows
@@ -174,6 +175,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	s.misprints = layout.Misprints
 	s.members = newJSONMembers(layout)
 	s.unnamed = unnamedColumns(layout, s.members)
+	s.madeUp = layout.madeUpNames(tree)
 	if layout.isForOldRows {
 		s.boundForOldRows = layout.boundColumns()
 	}

@@ -48,6 +48,9 @@ func TestALongThatBecomesATimeIsInTheLatestUnit(t *testing.T) {
 func TestAValueThatItsSchemaAllowsHasNoErrorInAGuessedColumn(t *testing.T) {
 	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("zip", `{"type":"integer"}`)).fold(`{"zip":150}`).
 		backfill().want("zip", "string: 0150 150")
+	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("other", `{"type":"integer"}`)).fold(`{"zip":150}`).want("zip", "string: 0150 150")
+	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("zip", `{}`)).fold(`{"zip":150}`).want("zip", "string: 0150 150")
+	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("zip", `{"type":"string"}`)).fold(`{"zip":150}`).want("zip", "string: 0150 150!")
 }
 
 func TestARowGetsNoErrorForBreakingALaterJSONSchema(t *testing.T) {

@@ -55,7 +55,8 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	layout.Unframed = s.unframed(topicName+valueSuffix, layout)
 	layout = r.withKeys(s, topicName, owner, layout, old.Version+1)
 	layout = layout.WithMisprints(s.misprints(layout, topicName+valueSuffix), old.Version+1)
-	hasGrown := len(layout.Aliases) > len(old.Aliases) || len(layout.Keys) > len(old.Keys) || len(layout.Misprints) > len(old.Misprints)
+	isNewKey := func(k shred.KeySchema) bool { return layout.KnowsKey(k.ID) && !old.KnowsKey(k.ID) }
+	hasGrown := len(layout.Aliases) > len(old.Aliases) || slices.ContainsFunc(layout.Keys, isNewKey) || len(layout.Misprints) > len(old.Misprints)
 	if hasGrown || !slices.Equal(layout.Foreign, old.Foreign) || !slices.Equal(layout.Unframed, old.Unframed) {
 		layout.Version = max(layout.Version, old.Version+1)
 	}
@@ -87,7 +88,7 @@ func (r *Registry) withKeys(s *Set, topicName string, owner topic.ID, l shred.La
 		if err == nil {
 			grown, err = l.WithKey(given, version, schema.GUID, schema.confluentGUID)
 		}
-		if err == nil && len(envelope.JSON(grown.Keys)) > maxKeyBytes {
+		if err == nil && keyBytes(grown) > maxKeyBytes {
 			err = fmt.Errorf("with its other versions, describing it takes more than %d bytes", maxKeyBytes)
 		}
 		if err != nil {
@@ -98,6 +99,15 @@ func (r *Registry) withKeys(s *Set, topicName string, owner topic.ID, l shred.La
 		l = grown
 	}
 	return l
+}
+
+// keyBytes is the size of what l says of keys, without their Parts, which have a bound of their own.
+func keyBytes(l shred.Layout) int {
+	keys := slices.Clone(l.Keys)
+	for i := range keys {
+		keys[i].Parts = nil
+	}
+	return len(envelope.JSON(keys))
 }
 
 // evolveValues is Evolve for the columns of values.
