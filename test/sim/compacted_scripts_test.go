@@ -213,6 +213,11 @@ func TestARepairBringsBackNoKeyWhoseTombstoneHasGone(t *testing.T) {
 
 // Here the value and its tombstone are in files of their own, and only the value's is lost.
 func TestARepairOfAnEarlierFileBringsBackNoDeletedKey(t *testing.T) {
+	t.Run("with its hole map", func(t *testing.T) { repairAnEarlierFile(t, true) })
+	t.Run("from an earlier release", func(t *testing.T) { repairAnEarlierFile(t, false) })
+}
+
+func repairAnEarlierFile(t *testing.T, withMap bool) {
 	withLedger(t, 24*time.Hour, topic.Config{topic.CleanupPolicy: "compact,delete", topic.DeleteRetentionMs: "0"}, func(l *ledger) {
 		l.write("a=1 b=1 c=1")
 		time.Sleep(time.Minute)
@@ -220,6 +225,9 @@ func TestARepairOfAnEarlierFileBringsBackNoDeletedKey(t *testing.T) {
 		l.write("a b=2")
 		l.expect(2*time.Minute, "2:c=1 4:b=2")
 
+		if !withMap {
+			must(0, l.store.Memory.Delete(l.t.Context(), index.HoleMapName(l.files()[0].Object)))
+		}
 		must(0, l.store.Memory.Delete(l.t.Context(), l.files()[0].Object))
 		if report := must(repair.Run(l.t.Context(), repair.Config{Catalog: l.catalog, Store: l.store, Bucket: bucket})); len(report.Lost) > 0 {
 			l.t.Errorf("the repair has lost %v", report.Lost)
