@@ -25,8 +25,8 @@ Rewinds, resets and a group's creation still wait for the transcript, so a note 
 | After each poll, at 200 events/s | 80 and 152 ms | 416 ms |
 | After each event, at 20 events/s | 83 and 153 ms | **13 s, and rising**: it reads twelve a second. It was under 1 s |
 
-The second row is a new known issue, and no design avoids it: a commit cannot be in the bucket sooner than a PUT. kafka-go's `ReadMessage` commits so by default.
-While the store is away, every commit that changes an offset fails, and a KafkaJS member joins again after it.
+The second row is a new known issue, and no design avoids it: a commit cannot be in the bucket sooner than a PUT.
+While the store is away, every commit that waits fails.
 A broker whose groups commit all the time makes about 20 more PUTs a second on such a store. That was not measured on a large cluster.
 
-**What remains.** KafkaJS's runs of seeks do not wait, or its rewinds would again [resolve half done](bug-kafkajs-rewinds-in-part.md): `TestEverySeekThatKafkaJSHasConfirmedIsInTheBucket`.
+**What remains.** [KafkaJS and kafka-go](bug-notes-slow-kafkajs.md) cannot wait for each commit: `TestEveryCommitOfKafkaJSAndKafkaGoIsInTheBucket`.

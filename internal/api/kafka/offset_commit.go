@@ -91,6 +91,7 @@ func (c *conn) beginCommit(r *request) error {
 		call.err = link.ordered(func(conn group.Connection) (err error) {
 			call.each, call.receipt, err = c.server.cfg.Groups.BeginCommit(c.charging(who), req.Group, group.Commit{
 				Caller: call.member, Offsets: offsets, Connection: conn, Arrived: r.arrived,
+				InTurn:        c.client.Profile().CommitsInTurn(r.version),
 				SeeksOneByOne: c.client.Profile().SeeksOneByOne(r.version), Positioning: link.positioning(r.arrived),
 				Straggles: c.client.Profile().CommitsInNextGeneration(r.version),
 			})

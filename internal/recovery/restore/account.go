@@ -179,8 +179,8 @@ func (b *builder) sayLostChanges(p *page) {
     events again. Repeat any reset or deletion of offsets that was made after the time
     above, or the group may skip events.`, len(b.groups))
 	} else {
-		p.say(`  - No confirmed change to topics, schemas, users or ACLs, and no confirmed commit of a group.
-  - The members of groups (%d are back), and any seeks that KafkaJS had just made.`, len(b.groups))
+		p.say(`  - No confirmed change to topics, schemas, users or ACLs, and no confirmed commit but these:
+  - The members of groups (%d are back), and the last commits of KafkaJS and kafka-go.`, len(b.groups))
 	}
 	p.say(`  - Schema ids %d to %d will not be given out, so an event that carries one stays
     untyped unless it is imported again.`, b.firstSchema, b.lastSchema)

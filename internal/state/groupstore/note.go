@@ -53,8 +53,7 @@ type Note struct {
 func (l *Group) Note(era cluster.Era, partitions map[Partition]bool) Note {
 	note := Note{Group: l.name, Era: era, Revision: l.revision}
 	for p := range partitions {
-		// In a topic that is being rewound, a lower offset may be confirmed next without the bucket.
-		if offset, has := l.Offsets.Get(p); has && p.Topic != l.Head.Seeks.Rewinding {
+		if offset, has := l.Offsets.Get(p); has {
 			note.offsets = append(note.offsets, edit{Partition: p, Offset: offset})
 		}
 	}

@@ -62,7 +62,8 @@ func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics 
 	}
 	for _, p := range uncertain {
 		_, isNoted := noted[p]
-		if _, exists := end(p); !exists || isNoted {
+		// In a topic that is being rewound, a lower offset may have been confirmed since without its note.
+		if _, exists := end(p); !exists || isNoted && p.Topic != old.Head.Seeks.Rewinding {
 			continue
 		}
 		if err := l.Offsets.Set(p, LogStart); err != nil {

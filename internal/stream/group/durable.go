@@ -152,6 +152,7 @@ type Receipt struct {
 	group     string
 	milestone catalog.Revision
 	note      pendingNote
+	hurried   bool // it is confirmed while its note is on the way
 	deadline  time.Time
 }
 

@@ -50,6 +50,8 @@ type Commit struct {
 	SeeksOneByOne bool
 	// Positioning says that it has just joined or sought.
 	Positioning bool
+	// InTurn says that the client, with its defaults, could not keep up if each of its commits took a PUT.
+	InTurn bool
 	// Straggles says that the client commits a partition's last event only after it has lost the partition.
 	Straggles bool
 }
@@ -65,7 +67,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		})
 	}
 	var errs []error
-	var seek bool
+	var seek, hurried bool
 	var decidedBy *topic.Set
 	k := &call{stale: unknown, run: func(g *group, now time.Time) error {
 		if err := g.admitCommit(now, &commit); err != nil {
@@ -74,7 +76,9 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		if err := g.makeRoomForOffsets(limit.ClientOf(ctx), commit.Offsets); err != nil {
 			return errors.Join(kerr.InvalidCommitOffsetSize, err)
 		}
+		onlySteps := g.onlySteps(&commit)
 		errs, seek = g.applyCommit(now, &commit)
+		hurried = commit.InTurn && onlySteps || seek
 		decidedBy = g.topics
 		return nil
 	}}
@@ -93,7 +97,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		}
 	}
 	c.publish(name, commit.Offsets, errs)
-	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, note: k.note, deadline: commit.deadline()}, nil
+	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, note: k.note, hurried: hurried, deadline: commit.deadline()}, nil
 }
 
 // admitCommit checks a commit's age, and then its sender.

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func offsetIn(partition int32, at int64) []Offset {
@@ -228,20 +226,4 @@ func TestTheNextSeekOfARunOutlastsAStallOfTheCatalog(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestEverySeekThatKafkaJSHasConfirmedIsInTheBucket(t *testing.T) {
-	var verdict error
-	simulate(t, func(w *world) {
-		stall, _ := w.record()
-		b := w.start(sighted)
-		member, conn := w.readTo100(b)
-		w.expectOutcome(w.seek(b, conn, member, 0, 10), nil)
-		w.expectOutcome(w.seek(b, conn, member, 1, 11), nil)
-		stall()
-		if w.seek(b, conn, member, 2, 12) == nil {
-			verdict = errors.New("a seek is confirmed that a restore would take back to the log start")
-		}
-	})
-	knownbug.Shows(t, verdict)
 }

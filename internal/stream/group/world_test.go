@@ -34,7 +34,8 @@ type world struct {
 	clock   func() time.Time
 	limits  *limit.Guard // of the next broker
 
-	transcript Transcript // likewise
+	transcript Transcript     // likewise
+	noteStore  objstore.Store // likewise
 }
 
 type broker struct {
@@ -103,6 +104,7 @@ func (w *world) start(sight sight) *broker {
 	router := route.New(routing)
 	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router, new(atomic.Pointer[time.Time])}, Limits: w.limits, Retention: time.Hour, Now: w.clock, Logger: log}
 	cfg.Transcript = w.transcript
+	cfg.Store = w.noteStore
 
 	var running sync.WaitGroup
 	if sight != blind {

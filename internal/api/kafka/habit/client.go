@@ -137,6 +137,12 @@ func (p *Profile) CommitsInNextGeneration(commitVersion int16) bool {
 	return p.mayBeKafkaGo && commitVersion == kafkaGoCommit
 }
 
+// CommitsInTurn reports whether a member that commits in this version does so, by default, in small pieces, and reads nothing
+// until each is confirmed: KafkaJS after each partition's batch, and kafka-go after each event.
+func (p *Profile) CommitsInTurn(commitVersion int16) bool {
+	return p.SeeksOneByOne(commitVersion) || p.mayBeKafkaGo && commitVersion == kafkaGoCommit
+}
+
 // MaySeekAfterJoining reports whether a run of seeks, one partition at a time, may follow a member's join.
 func (p *Profile) MaySeekAfterJoining() bool { return p.mayBeKafkaJS }
 

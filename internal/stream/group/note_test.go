@@ -1,0 +1,64 @@
+package group
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// commitWithoutTheBucket returns the outcome of a member's commit in one partition, made while the bucket takes nothing.
+// It follows the same commit in the partitions before. Unless had is negative, all had that offset.
+func commitWithoutTheBucket(t *testing.T, commit Commit, partition int32, had, to int64) (outcome error) {
+	simulate(t, func(w *world) {
+		stall, _ := w.record()
+		store := objstore.NewFaulty(w.store, 1)
+		w.noteStore = store
+		b := w.start(sighted)
+		commit.Caller, commit.Connection = w.form(b, "g", 1)[0], b.connect()
+		for p := int32(0); had >= 0 && p <= partition; p++ {
+			must(b.Commit(w.Context(), "g", commit.Connection, commit.Caller, offsetIn(p, had)))
+		}
+		for p := range partition + 1 {
+			w.expectOutcome(outcome, nil)
+			if p == partition {
+				stall()
+				store.SetFaults(objstore.Faults{FailBefore: 1})
+			}
+			commit.Offsets, commit.Arrived = offsetIn(p, to), time.Now()
+			_, outcome = b.carryOut(w.Context(), "g", commit)
+		}
+	})
+	return outcome
+}
+
+var seekOfKafkaJS = Commit{InTurn: true, SeeksOneByOne: true, Positioning: true}
+
+func TestWhichCommitsWaitForTheirNotes(t *testing.T) {
+	const none = -1
+	for name, c := range map[string]struct {
+		commit  Commit
+		had, to int64
+		want    error
+	}{
+		"a step":                 {Commit{}, 5, 6, ErrNotDurable},
+		"a step that is in turn": {Commit{InTurn: true}, 5, 6, nil},
+		"a first commit in turn": {Commit{InTurn: true}, none, 6, ErrNotDurable},
+	} {
+		if got := commitWithoutTheBucket(t, c.commit, 2, c.had, c.to); !errors.Is(got, c.want) {
+			t.Errorf("%s ended with %v, not %v", name, got, c.want)
+		}
+	}
+}
+
+func TestEveryCommitOfKafkaJSAndKafkaGoIsInTheBucket(t *testing.T) {
+	step := commitWithoutTheBucket(t, Commit{InTurn: true}, 0, 5, 6)
+	lateSeek := commitWithoutTheBucket(t, seekOfKafkaJS, 2, 100, 10)
+	var verdict error
+	if step == nil || lateSeek == nil {
+		verdict = errors.New("a commit is confirmed that only the catalog has")
+	}
+	knownbug.Shows(t, verdict)
+}
