@@ -13,3 +13,6 @@ Refusing a contested partition for all three seconds would use up Sarama's three
 **Tests.** `TestWhileTheRoutingIsDisputedAnOvertakenBatchIsRefusedThoughItsLaneHasNotLeft` and `TestTheRoutingIsDisputedWhileABrokerIsOutOfItAndJustAfter`. The script that found it saw no reordering in 24 pauses and 62,695 events, in one run.
 
 **Cost.** More batches without idempotence are refused just after a stall. The three seconds are a guess at how far brokers' news can differ.
+
+**What the fix broke, and what stays open.** With zones, other brokers write every partition all the time. Independent testing of the fix saw default Sarama producers fail about 1,000 events at each pause.
+So the rule now spares clients that name a zone, and lanes in which others' writes were found for two seconds on end. Those can still be reordered: to tell a successor from a stranger's write, an entry would have to name its client.

@@ -25,6 +25,7 @@ import (
 //
 // After a stall of the catalog, brokers list themselves again one by one, and each shows clients what it has seen so far.
 // Nothing here tells where those were sent. So for a moment any batch is refused that was on its way when another's write was found.
+// That would be every batch of a partition which other brokers write all the time, so those are left out.
 //
 // A broker that has restarted takes every lane that is elsewhere to have left. But a client
 // greets a broker before it sends, so no write from before the start can be a batch's successor.
@@ -48,6 +49,13 @@ type Routing interface {
 // unreadFor is how long a batch may lie in its socket, which is read at least once for each flush.
 const unreadFor = 250 * time.Millisecond
 
+// See laneOrder.isShared.
+const (
+	streakGap  = time.Second
+	longStreak = 2 * time.Second
+	sharedFor  = 10 * time.Minute
+)
+
 // laneOrder is what a Writer knows of others' writes to one lane. It is guarded by sequencers.mu.
 type laneOrder struct {
 	// Nothing that others wrote up to cleared is a successor of a batch that follows routing.
@@ -57,6 +65,8 @@ type laneOrder struct {
 	began catalog.Revision
 
 	othersFound [lane.Slots]time.Time // when another broker's write was last found
+	// Writes to any slot have been found since streakBegan, up to streakEnded. sharedAt is when a streak last was a long one.
+	streakBegan, streakEnded, sharedAt time.Time
 }
 
 // A guard is what is needed of a batch that Follows a Routing. Unlike the batch, it outlives the answer.
@@ -72,7 +82,7 @@ type guard struct {
 // The routing must have been read since others' writes to its slot were found.
 func (l *laneWriter) outlasted(g guard, submitted time.Time) bool {
 	found := l.order.othersFound[g.slot]
-	if found.After(submitted.Add(-unreadFor)) && g.follows.Disputed() {
+	if found.After(submitted.Add(-unreadFor)) && !l.order.isShared(found) && g.follows.Disputed() {
 		return true
 	}
 	return !g.sentAfter.IsZero() && found.After(g.sentAfter) && g.follows.Lapsed(l.id, g.sentAfter)
@@ -173,12 +183,22 @@ func syncUntil(done <-chan struct{}, routing Routing) error {
 }
 
 func (order *laneOrder) noteOthers(slots lane.SlotSet, found time.Time) {
+	if found.Sub(order.streakEnded) > streakGap {
+		order.streakBegan = found
+	}
+	order.streakEnded = found
+	if found.Sub(order.streakBegan) >= longStreak {
+		order.sharedAt = found
+	}
 	for slot := range lane.Slot(lane.Slots) {
 		if slots.Has(slot) {
 			order.othersFound[slot] = found
 		}
 	}
 }
+
+// isShared reports whether other brokers have lately written the lane for longer than a move takes.
+func (order *laneOrder) isShared(now time.Time) bool { return now.Sub(order.sharedAt) < sharedFor }
 
 // reviewBlock is for the guards of one contested block. synced says that the routing has been read since c came.
 func (o *offer) reviewBlock(guards []guard, c *sequence.Claim, synced bool) {

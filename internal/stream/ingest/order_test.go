@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A lateRouting learns of a move only when it is read.
@@ -221,4 +222,35 @@ func TestWhileTheRoutingIsDisputedAnOvertakenBatchIsRefusedThoughItsLaneHasNotLe
 		expect(t, a.produce(unsequenced(orders, 4, routing)), 2, nil)
 		a.expectLog(t, orders, "-1/0", "-1/3", "-1/4")
 	})
+}
+
+// So a dispute can also reorder such a lane's producers.
+func TestADisputeFailsNoBatchOfALaneThatOthersWriteAllTheTime(t *testing.T) {
+	for _, got := range disputeASharedLane(t) {
+		if got.Err != nil {
+			t.Fatal(got.Err)
+		}
+	}
+}
+
+func TestADisputeReordersNoProducerOfALaneThatOthersWriteAllTheTime(t *testing.T) {
+	var verdict error
+	if disputeASharedLane(t)[0].Err == nil {
+		verdict = errors.New("a batch is stored behind its successor, with no error")
+	}
+	knownbug.Shows(t, verdict)
+}
+
+// disputeASharedLane returns what becomes of the batches of a dispute. Another broker writes before each.
+func disputeASharedLane(t *testing.T) (got []ingest.Batch) {
+	twoBrokers(t, func(_ *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
+		routing := new(lateRouting)
+		for i := range int32(40) {
+			routing.disputed = i >= 30
+			b.produce(unsequenced(orders, 2*i+1, nil))
+			got = append(got, a.produce(unsequenced(orders, 2*i, routing)))
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	return got[30:]
 }

@@ -67,7 +67,8 @@ func (v Viewpoint) Disputed() bool {
 	r := v.router
 	n := r.news.Load()
 	out := n.wasListed && n.announced[r.cfg.Self] == 0
-	return !v.astray && (out || time.Since(n.lapsed) < disputedFor)
+	// Other zones' brokers write the same partitions, so their writes say nothing of a zone's clients.
+	return !v.astray && v.zone == anyZone && (out || time.Since(n.lapsed) < disputedFor)
 }
 
 // Departures returns when each lane that was lately routed to this broker left it.
