@@ -12,7 +12,8 @@ That is true of the bytes, but not of the packets. A client that is merely idle 
 
 | Request | Is refused |
 |---|---|
-| A change of topics, settings, users, ACLs or quotas; the registry's `DELETE` and `PUT` | Always |
+| A change of a topic; of users or ACLs; of quotas | If that topic, or any of those, has changed since the cut began |
+| DeleteRecords to the end; the registry's `DELETE` and `PUT` | Always |
 | A commit from outside a group, OffsetDelete, DeleteGroups | If another connection has changed that offset or group since the cut began |
 | A Produce by name | If its topic was made again since then |
 
@@ -25,10 +26,11 @@ A proxy answers keepalives itself. Behind one, a request that would undo somethi
 | A Produce to a topic that was made again | Idempotent ones, but KafkaJS and Sarama | A close |
 
 **Tried, and undone.** At first Java and franz-go were doubted over any connection that was a second old. That failed `TestAdminClientsOfAnyKindMayTakeTurnsAtAnOffset`, and would fail the background commits of two consumers that share a partition.
+And at first every change was refused after a cut. Independent testing of the fix saw librdkafka's CreateTopics fail ten seconds after one had healed.
 
 **Tests.** `TestNoRequestThatTheNetworkHeldBackUndoesANewerOne` drops real packets, and lets TCP deliver them. Also `TestARequestKnowsThatItsClientWasCutOff`, and the three of `conn_remade_test.go`.
 
-**Cost.** Two packets a second for each idle connection, and a system call every two or three seconds for each connection. After a cut, one fresh change can fail too: for three times the cut's length, and 130 s at most.
+**Cost.** Two packets a second for each idle connection, and a system call every two or three seconds for each connection. After a cut, a fresh request of those kinds fails too: for three times the cut's length, and 130 s at most.
 franz-go's `Broker.Request` and Java's `commitAsync` do not ask again, and report the refusal. A coordinator remembers who last changed up to half a million offsets, in about 40 MB by arithmetic.
 
 ## Why no broker can fence the rest

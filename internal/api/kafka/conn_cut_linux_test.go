@@ -36,13 +36,21 @@ func TestNoRequestThatTheNetworkHeldBackUndoesANewerOne(t *testing.T) {
 		held = append(held, f.dialWith("librdkafka", "2.16.1"))
 	}
 	harmless := f.dialWith("librdkafka", "2.16.1")
+	creator := f.dialWith("librdkafka", "2.16.1")
 	release := f.holdBack()
 	idle := f.dialWith("librdkafka", "2.16.1")
 	for i, c := range held {
 		c.send(requests[i])
 	}
 	harmless.send(resetOf("another", 1))
+	creator.send(&kmsg.CreateTopicsRequest{Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "new", NumPartitions: 1, ReplicationFactor: 1}}})
 	f.remake()
+	quota := kmsg.AlterClientQuotasRequestEntry{
+		Entity: []kmsg.AlterClientQuotasRequestEntryEntity{{Type: "client-id", Name: new("another")}},
+		Ops:    []kmsg.AlterClientQuotasRequestEntryOp{{Key: "producer_byte_rate", Value: 1 << 20}},
+	}
+	quotas := &kmsg.AlterClientQuotasRequest{Entries: []kmsg.AlterClientQuotasRequestEntry{quota}}
+	expect(t, "the later quota", ask[*kmsg.AlterClientQuotasResponse](f.dial(), quotas).Entries[0].ErrorCode, 0)
 	expect(t, "reading the topics", f.cfg.Topics.Sync(t.Context()), nil)
 	expect(t, "the later commit", resetOver(f.dial(), "g", 5), 0)
 
@@ -56,6 +64,7 @@ func TestNoRequestThatTheNetworkHeldBackUndoesANewerOne(t *testing.T) {
 	expect(t, "the new topic is there", f.hasTopic("t"), true)
 	expect(t, "its events", f.eventsOfT(), 0)
 	expect(t, "the offset", f.offsetOf("g"), 5)
+	expect(t, "a late change that undoes nothing", creator.receive().(*kmsg.CreateTopicsResponse).Topics[0].ErrorCode, 0)
 	expect(t, "a late commit that undoes nothing", harmless.receive().(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode, 0)
 
 	expect(t, "a commit after a mere silence", resetOver(idle, "g", 2), 0)

@@ -88,6 +88,36 @@ func (c *conn) mayFeedOlderTopic(r *request) bool {
 	return false
 }
 
+// mayUndo reports whether what a request would change has changed since it may have been sent.
+func (s *Server) mayUndo(ctx context.Context, who *caller, req kmsg.Request, sent time.Time) bool {
+	names := topicsHarmedBy(req)
+	switch req := req.(type) {
+	case *kmsg.AlterClientQuotasRequest:
+		return s.cfg.Quotas.ChangedSince(ctx, sent)
+	case *kmsg.CreateACLsRequest, *kmsg.DeleteACLsRequest, *kmsg.AlterUserSCRAMCredentialsRequest:
+		return s.cfg.Users.ChangedSince(ctx, sent)
+	case *kmsg.CreateTopicsRequest:
+		for _, t := range req.Topics {
+			names = append(names, t.Topic)
+		}
+	case *kmsg.CreatePartitionsRequest:
+		for _, t := range req.Topics {
+			names = append(names, t.Topic)
+		}
+	case *kmsg.DeleteRecordsRequest:
+		toTheEnd := func(p kmsg.DeleteRecordsRequestTopicPartition) bool { return p.Offset == -1 }
+		for _, t := range req.Topics {
+			if slices.ContainsFunc(t.Partitions, toTheEnd) {
+				return true // which may have moved
+			}
+		}
+	}
+	changed := func(name string) bool {
+		return s.cfg.Topics.ChangedSince(name, sent) && who.onTopic(access.Describe, name) == nil
+	}
+	return s.cfg.Topics.Sync(ctx) != nil || slices.ContainsFunc(names, changed)
+}
+
 // topicsHarmedBy returns the names of the topics whose events a request can delete.
 func topicsHarmedBy(req kmsg.Request) (names []string) {
 	switch req := req.(type) {

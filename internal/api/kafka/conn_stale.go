@@ -11,7 +11,7 @@ package kafka
 // in package group, and a batch without a sequence number in package ingest.
 //
 // A client that the network has cut off is as good as away (package cutoff). That is common, so only
-// a request that could do harm closes its connection: a change, or one that would undo something newer.
+// a request that could undo something newer closes its connection.
 //
 // A producer with acks=0 gives up on nothing and sends nothing again, so a close would lose its events.
 // Its connection stays open, and only those later looks apply to it.
@@ -183,9 +183,6 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 		if err != nil {
 			return err
 		}
-		if !c.cuts.HeldSince(r.arrived).IsZero() {
-			return dropCutOff
-		}
 		ctx := c.charging(r.who)
 		veto := &staleVeto{router: c.server.cfg.Router, opened: c.sentAfter}
 		checking, cancel := context.WithTimeout(ctx, changeLimit)
@@ -196,6 +193,9 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 		case err != nil:
 			cancel()
 			ctx = checking // so that each change fails as it does without a catalog
+		}
+		if sent := c.cuts.HeldSince(r.arrived); !sent.IsZero() && c.server.mayUndo(checking, r.who, req, sent) {
+			return dropCutOff
 		}
 		if c.mayMeanOlderTopic(checking, r, req) {
 			return c.askAgain(r, req, out)

@@ -122,3 +122,8 @@ func (r *Registry) tryAlter(ctx context.Context, changes []Change, validateOnly 
 	}
 	return err
 }
+
+// ChangedSince reports whether any quotas may have changed since a moment.
+func (r *Registry) ChangedSince(ctx context.Context, moment time.Time) bool {
+	return r != nil && r.mirror.ChangedSince(ctx, moment)
+}

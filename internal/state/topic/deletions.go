@@ -8,33 +8,53 @@ import (
 // deletionsKept is how many names a node remembers at least.
 const deletionsKept = 4096
 
-// deletions says when this node saw the topics of some names go.
-type deletions struct {
+// sightings says when this node saw something happen to the topics of some names.
+type sightings struct {
 	mu           sync.Mutex
 	newer, older map[string]time.Time
 }
 
-// note takes in the topics that one set has and the next lacks.
-func (d *deletions) note(before, after *Set) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (s *sightings) note(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.newer == nil || len(s.newer) == deletionsKept {
+		s.older = s.newer
+		s.newer = map[string]time.Time{}
+	}
+	s.newer[name] = time.Now()
+}
+
+func (s *sightings) since(name string, moment time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.newer[name].After(moment) || s.older[name].After(moment)
+}
+
+// noteDeletions takes in the topics that one set has and the next lacks.
+func (r *Registry) noteDeletions(before, after *Set) {
 	for _, t := range before.all {
-		if after.ByID(t.ID) != nil || after.Unreadable(t.Name) != nil {
-			continue
+		if after.ByID(t.ID) == nil && after.Unreadable(t.Name) == nil {
+			r.deletions.note(t.Name)
 		}
-		if d.newer == nil || len(d.newer) == deletionsKept {
-			d.older = d.newer
-			d.newer = map[string]time.Time{}
+	}
+}
+
+// noteWrites takes in the topics that were made or changed between two sets.
+func (r *Registry) noteWrites(before, after *Set) {
+	for name, revision := range after.revisions {
+		if revision > before.changed {
+			r.writes.note(name)
 		}
-		d.newer[t.Name] = time.Now()
 	}
 }
 
 // DeletedSince reports whether this node has seen a topic of that name go since a moment.
 // It forgets all but the latest deletions.
 func (r *Registry) DeletedSince(name string, moment time.Time) bool {
-	d := &r.deletions
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.newer[name].After(moment) || d.older[name].After(moment)
+	return r.deletions.since(name, moment)
+}
+
+// ChangedSince is DeletedSince for a topic that was made or changed, too.
+func (r *Registry) ChangedSince(name string, moment time.Time) bool {
+	return r.DeletedSince(name, moment) || r.writes.since(name, moment)
 }

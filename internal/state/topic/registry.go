@@ -44,8 +44,8 @@ type Registry struct {
 	current atomic.Pointer[Set]
 	turn    chan struct{} // this node's changes queue, and do not collide
 
-	deletions  deletions
-	guardMoved atomic.Pointer[time.Time] // when this node last saw it move, if ever
+	deletions, writes sightings
+	guardMoved        atomic.Pointer[time.Time] // when this node last saw it move, if ever
 	// roundTrips are how long the last changes took to read the catalog. The turn guards them.
 	roundTrips []time.Duration
 }
@@ -61,8 +61,9 @@ func Open(ctx context.Context, cat catalog.Reader, c *cluster.Cluster, log *slog
 		}
 		if before := r.Current(); before.changed != 0 && before.deletion != set.deletion {
 			r.guardMoved.Store(new(time.Now()))
-			r.deletions.note(before, set)
+			r.noteDeletions(before, set)
 		}
+		r.noteWrites(r.Current(), set)
 		r.current.Store(set)
 	}})
 	if err := r.mirror.Await(ctx); err != nil {

@@ -61,6 +61,7 @@ type Mirror struct {
 	read    View       // the last copy that was read
 	watched []Change   // of a Hint: what the watch has brought since
 	shown   []Item
+	changed time.Time // when shown last did
 }
 
 // NewMirror returns a Mirror that is empty until Run or Sync is called.
@@ -239,8 +240,19 @@ func (m *Mirror) show(read View) {
 	}
 	if first || !slices.EqualFunc(items, m.shown, sameWrite) {
 		m.shown = items
+		m.changed = time.Now()
 		m.cfg.OnChange(items)
 	}
+}
+
+// ChangedSince syncs, and reports whether the copy has changed since a moment. If it cannot sync, that may be so.
+func (m *Mirror) ChangedSince(ctx context.Context, moment time.Time) bool {
+	if m.Sync(ctx) != nil {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.changed.After(moment)
 }
 
 // readChanged reads the range, fetching only the values that m does not have.
