@@ -6,11 +6,11 @@ The group then skipped the new topic's first 100 events.
 **Cause.** A commit names its topic, and the name was resolved against the present topics.
 
 **Fix.** Cells are never used twice, so the first free one dates a set of topics. A member now has that `Frontier`, from its assignment or, with KIP-848, its join.
-Its commit for a newer topic that it subscribes to gets `UNKNOWN_TOPIC_OR_PARTITION`, until it has been given the partition.
+Its commit for a newer topic that it subscribes to is refused, until it has been given the partition.
 A classic client may never notice the change, so its next heartbeat or commit begins a rebalance. Storing every assigned topic's id would do the same at many times the size.
 
 **Tests.** `TestAClassicMemberCommitsForATopicThatWasMadeAgainOnlyAfterARebalance` and `TestAnIncrementalMemberCommitsForATopicThatWasMadeAgainOnlyOnceItIsGivenThat`. The script that found it passes with both protocols.
 
-**Cost.** A stored field, a read of the topics in each rebalance, and that one more rebalance.
+**Cost.** A stored field, a read of the topics in each rebalance, and that one more rebalance. A classic Java consumer's `commitSync` throws `RebalanceInProgressException` when its topic is made again.
 
 **What is left.** A client that keeps its old position in memory reads the new topic from there, and no commit is involved. A consumer outside a group has no frontier.

@@ -15,7 +15,7 @@ import (
 // OffsetCommit, versions 0 to 9.
 //
 // The timestamps and retention times of old versions are ignored. A commit that may be older than
-// one that it would undo is refused, and the connection closed. A member cannot commit for another's partition.
+// one that it would undo is refused, and the connection closed. Some members cannot commit for another's partition.
 // Commits wait for the bucket: see group.ErrNotDurable.
 
 // A commitCall is an OffsetCommit that has been carried out, but not yet confirmed.
@@ -93,7 +93,7 @@ func (c *conn) beginCommit(r *request) error {
 				Caller: call.member, Offsets: offsets, Connection: conn, Arrived: r.arrived,
 				InTurn:        c.client.Profile().CommitsInTurn(r.version),
 				SeeksOneByOne: c.client.Profile().SeeksOneByOne(r.version), Positioning: link.positioning(r.arrived),
-				Straggles: c.client.Profile().CommitsInNextGeneration(r.version),
+				OnlyIfHeld: c.client.Profile().ShrugsOffLostPartitions,
 			})
 			return err
 		})

@@ -128,19 +128,26 @@ func (s *seat) isOlderThan(t *topic.Topic) bool {
 	return s.Frontier != 0 && t.Spans[0].First >= s.Frontier
 }
 
-// MeansNamesake reports whether a member's commit for a partition of t can only be for a deleted topic of that name.
+// CheckNamesake refuses a member's commit for a partition of t, if that can only be for a deleted topic of that name.
 // It is so if the member subscribes to the name, and has not been given the partition since t was made.
-func (r *Roster) MeansNamesake(memberID string, t *topic.Topic, index int32) bool {
+//
+// Before it lets partitions go, Java's classic consumer repeats a commit for an unknown topic, and its other one a commit in a stale epoch.
+func (r *Roster) CheckNamesake(memberID string, t *topic.Topic, index int32) error {
 	s := r.seats[memberID]
 	if s == nil || !s.isOlderThan(t) {
-		return false
+		return nil
 	}
 	if !r.Incremental {
-		names, _ := r.subscription(s)
-		return has(names, t.Name)
+		if names, _ := r.subscription(s); has(names, t.Name) {
+			return kerr.RebalanceInProgress
+		}
+		return nil
 	}
 	held := s.Assigned.Has(t.ID, index) || s.Revoking.Has(t.ID, index)
-	return !held && (has(s.Topics, t.Name) || s.Pattern != "")
+	if !held && (has(s.Topics, t.Name) || s.Pattern != "") {
+		return kerr.UnknownTopicOrPartition
+	}
+	return nil
 }
 
 // NoticeTopics begins a rebalance if a topic of a classic member's assignment has been made again.

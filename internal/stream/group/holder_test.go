@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"maps"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // shareOut makes a classic group of consumers, each with some partitions of "t".
@@ -52,9 +54,11 @@ func TestAMemberCannotCommitForAnothersPartition(t *testing.T) {
 		for index := range int32(4) {
 			offsets = append(offsets, Offset{Partition{"t", index}, groupstore.Offset{At: 10}})
 		}
-		for i, err := range must(b.Commit(w.Context(), "g", b.connect(), late, offsets)) {
-			w.expectOutcome(err, []error{kerr.RebalanceInProgress, nil, nil, nil}[i])
+		for i, want := range []error{kerr.RebalanceInProgress, nil, nil, nil} {
+			w.expectOutcome(must(b.Commit(w.Context(), "g", b.connect(), late, offsets[i:i+1]))[0], want)
 		}
+		offsets[0].At = 80
+		w.expectOutcome(errors.Join(must(b.Commit(w.Context(), "g", b.connect(), late, offsets))...), nil)
 		w.expectOutcome(w.try(b, late, 90), kerr.RebalanceInProgress)
 		must(b.Leave(w.Context(), "g", []membership.Caller{owner}))
 		w.expectOutcome(w.try(b, late, 10), kerr.RebalanceInProgress)
@@ -62,19 +66,18 @@ func TestAMemberCannotCommitForAnothersPartition(t *testing.T) {
 	})
 }
 
-func TestAClientThatStragglesMayMoveALostPartitionOnlyForward(t *testing.T) {
+func TestAMemberThatARefusalWouldStopCannotCommitForAnothersPartition(t *testing.T) {
+	var verdict error
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
 		members := w.shareOut(b, []int32{1}, []int32{0})
 		w.commit(b, members[1], 80)
-		straggle := func(at int64) error {
-			commit := Commit{Caller: members[0], Offsets: []Offset{{t0, groupstore.Offset{At: at}}}, Connection: b.connect(), Straggles: true}
-			return must(b.carryOut(w.Context(), "g", commit))[0]
+		must(b.carryOut(w.Context(), "g", Commit{Caller: members[0], Offsets: offsetIn(0, 10), Connection: b.connect(), Arrived: time.Now()}))
+		if must(b.Fetch(w.Context(), "g", []Partition{t0}))[0].At != 80 {
+			verdict = errors.New("it has taken the owner's offset back")
 		}
-		w.expectOutcome(straggle(81), nil)
-		w.expectOutcome(straggle(10), kerr.RebalanceInProgress)
-		w.expect(b, 81)
 	})
+	knownbug.Shows(t, verdict)
 }
 
 func TestAMemberOfAnIncrementalGroupCommitsForAPartitionUntilAnotherHasIt(t *testing.T) {
@@ -136,7 +139,7 @@ func TestAClassicMemberCommitsForATopicThatWasMadeAgainOnlyAfterARebalance(t *te
 		w.expect(b, -1)
 		time.Sleep(5 * time.Second) // until it has the group
 		w.expectOutcome(b.Heartbeat(w.Context(), "g", member), kerr.RebalanceInProgress)
-		w.expectOutcome(w.try(b, member, 100), kerr.UnknownTopicOrPartition)
+		w.expectOutcome(w.try(b, member, 100), kerr.RebalanceInProgress)
 		w.expect(b, -1)
 
 		must(b.Leave(w.Context(), "g", []membership.Caller{member}))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,8 +53,8 @@ type Commit struct {
 	Positioning bool
 	// InTurn says that the client, with its defaults, could not keep up if each of its commits took a PUT.
 	InTurn bool
-	// Straggles says that the client commits a partition's last event only after it has lost the partition.
-	Straggles bool
+	// OnlyIfHeld says that the client can be refused for a partition that it has lost.
+	OnlyIfHeld bool
 }
 
 func (commit *Commit) fromOutside() bool { return commit.Generation < 0 }
@@ -134,15 +135,18 @@ func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek b
 	errs = make([]error, len(commit.Offsets))
 	for i, o := range commit.Offsets {
 		p, ok := o.resolve(g.topics)
-		if !ok || g.Roster.MeansNamesake(commit.MemberID, g.topics.ByID(p.Topic), p.Index) {
+		if !ok {
 			errs[i] = kerr.UnknownTopicOrPartition
+			continue
+		}
+		errs[i] = g.Roster.CheckNamesake(commit.MemberID, g.topics.ByID(p.Topic), p.Index)
+		if errs[i] != nil {
 			continue
 		}
 		m := moveOf(g.Offsets, p, o.At)
 		// While partitions move, one may have had another owner who has left again.
 		moving := m == back && g.Roster.Phase != membership.Stable && unheld.Has(p.Topic, p.Index)
-		anothers := taken.Has(p.Topic, p.Index) && (m == back || !commit.Straggles)
-		if moving || anothers {
+		if moving || taken.Has(p.Topic, p.Index) {
 			errs[i] = g.Roster.ErrLost()
 			continue
 		}
@@ -185,10 +189,16 @@ func (g *group) mayCommit(now time.Time, who membership.Caller, offsets []Offset
 
 // strays returns the partitions of a commit that its member does not hold, and those of them that another does.
 func (g *group) strays(commit *Commit) (unheld, taken membership.Partitions) {
-	if commit.fromOutside() {
+	if commit.fromOutside() || !commit.OnlyIfHeld {
 		return nil, nil
 	}
-	return g.Roster.Strays(commit.MemberID, g.topics, g.partitionsOf(commit.Offsets))
+	named := g.partitionsOf(commit.Offsets)
+	unheld, taken = g.Roster.Strays(commit.MemberID, g.topics, named)
+	// Some applications commit all that they have ever read. A refusal would fail each of their commits from now on.
+	if !maps.EqualFunc(named, unheld, slices.Equal) {
+		return nil, nil
+	}
+	return unheld, taken
 }
 
 func (g *group) partitionsOf(offsets []Offset) membership.Partitions {

@@ -147,7 +147,7 @@ func (w *world) tryOver(b *broker, conn Connection, who membership.Caller, at in
 
 // Commit does all that a connection does for a commit.
 func (b *broker) Commit(ctx context.Context, name string, conn Connection, who membership.Caller, offsets []Offset) ([]error, error) {
-	return b.carryOut(ctx, name, Commit{Caller: who, Offsets: offsets, Connection: conn, Arrived: time.Now()})
+	return b.carryOut(ctx, name, Commit{Caller: who, Offsets: offsets, Connection: conn, Arrived: time.Now(), OnlyIfHeld: true})
 }
 
 // connect returns a connection that is opened now.

@@ -131,12 +131,6 @@ func (p *Profile) ResendsUnchanged(batch []byte) bool {
 // RetriesTopicDeletions reports whether a DeleteTopics that gets NOT_CONTROLLER is sent again, and the call does not fail.
 func (p *Profile) RetriesTopicDeletions() bool { return p.followsController || p.mayBeKafkaJS }
 
-// CommitsInNextGeneration reports whether a member that commits in this version may do so, with no fault of its
-// application, for a partition that it has just lost. kafka-go does for the event in hand, and a refusal fails its read.
-func (p *Profile) CommitsInNextGeneration(commitVersion int16) bool {
-	return p.mayBeKafkaGo && commitVersion == kafkaGoCommit
-}
-
 // CommitsInTurn reports whether a member that commits in this version does so, by default, in small pieces, and reads nothing
 // until each is confirmed: KafkaJS after each partition's batch, and kafka-go after each event.
 func (p *Profile) CommitsInTurn(commitVersion int16) bool {

@@ -53,6 +53,8 @@ type Profile struct {
 	ResendsToCoordinator bool
 	// KeepsRepeatedGroups: it joins the brokers' lists of groups as they are.
 	KeepsRepeatedGroups bool
+	// ShrugsOffLostPartitions: it only reports that a commit was refused for a partition which it has lost. Others join again, or fail a read.
+	ShrugsOffLostPartitions bool
 	// OutlivesReplicas: it goes back to the leader when its preferred read replica fails. Another
 	// might stay with that for as long as it trusts the hint, which can be half an hour.
 	OutlivesReplicas bool
@@ -119,6 +121,7 @@ func profileOf(name, version string) Profile {
 	// retries a storage error. Before 1.4 it gave no name, so a lower version is its binding's.
 	failsOnStorageErrors := librdkafkaSince(name, version, 1, 4) && !librdkafkaSince(name, version, 1, 6)
 	p := Profile{CountsOnlyStorageErrors: !failsOnStorageErrors, KeepsRepeatedGroups: true, AsksForOffsetsAgainAfter: kerr.CoordinatorLoadInProgress}
+	p.ShrugsOffLostPartitions = librdkafkaSince(name, version, 0, 0)
 	if librdkafkaSince(name, version, 1, 6) {
 		// Only this one also makes it look for another coordinator, but other libraries may not know it here.
 		p.AsksForOffsetsAgainAfter = kerr.KafkaStorageError
