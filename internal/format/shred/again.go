@@ -30,15 +30,31 @@ func (l Layout) LastFilling() int {
 // only an earlier one did, and it was never meant to fit the later one. So each
 // plan here has the fields of its other versions too, and requires none.
 func (l Layout) ForOldRows() Layout {
-	l = l.widened()
-	l.isForOldRows = true
 	l.Whole = l.Whole && !l.Backfills()
+	forNewRows := l
+	l = l.widened()
+	l.forNewRows = &forNewRows
 	for i, p := range l.Plans {
 		if p.Type == JSON {
 			l.Plans[i].Root = lenient(p.Root)
 		}
 	}
 	return l
+}
+
+// ShredAsNew is ShredAmong as a new row gets it, for a Shredder of a layout that is ForOldRows. A borrowed field is
+// that of its newest version, so its absence may mean something else than the zero that an old row was once given.
+// A new row borrows only if it has leftovers, and otherwise has its plan's Fills, which never change.
+func (s *Shredder) ShredAsNew(value, header []byte, versions []int) Row {
+	if s.forNewRows == nil {
+		var err error
+		if s.forNewRows, err = NewShredder(*s.layoutForNewRows, s.tree, s.vectors); err != nil {
+			s.forNewRows = s // the row then keeps its cells
+		}
+		s.forNewRows.keys = s.keys
+	}
+	s.forNewRows.SkipAudit = s.SkipAudit
+	return s.forNewRows.ShredAmong(value, header, versions)
 }
 
 // widened returns l with plans of its own, each of which has borrowed the fields of its other versions.

@@ -93,6 +93,7 @@ func (r *relater) claimNames(old Layout) (gaining []int, _ error) {
 		}
 	}
 	l.Claims = claims
+	c.liftBranches()
 	return c.gaining, nil
 }
 
@@ -272,7 +273,7 @@ func (c *claimer) claimBefore(g *group) Claim {
 // whether the statistics of later files will tell when that ends.
 func (c *claimer) mayKeep(g *group, was, next int) bool {
 	from := c.tree.Node(was)
-	if from == nil || from.Nested() || from.Rep > 0 || was > column.LastID(c.old.Typed) {
+	if from == nil || from.Nested() || from.Rep > 0 || was > column.LastID(c.old.Typed) || !c.hasOnlyItsField(g, was) {
 		return false
 	}
 	if to := c.tree.Node(next); to != nil && to.Nested() {
@@ -375,9 +376,16 @@ func (c *claimer) sortOf(f *Field, n *column.Node) *sort {
 	return s
 }
 
-// hasOnlyItsField reports whether no plan puts another field of the same name into a column.
+// hasOnlyItsField reports whether no plan puts another field of the same name into a column, nor
+// a default where its rows have turned out to have a value. An alias may come after the rename that it is for.
 func (c *claimer) hasOnlyItsField(g *group, id int) bool {
-	for plan := range g.contested {
+	plans := maps.Collect(maps.All(g.contested))
+	for _, s := range g.sources {
+		if c.languageOf(s.plan) == Avro && s.field.Column != id {
+			plans[s.plan] = true
+		}
+	}
+	for plan := range plans {
 		origin, filled := c.origins[plan][id]
 		isSource := slices.ContainsFunc(slices.Concat(g.sources, g.defaults), func(s binding) bool {
 			return s.plan == plan && c.origins[plan][s.field.Column] == origin

@@ -29,6 +29,8 @@ type Fill struct {
 	// Cast lets the two be of any types that mix.holds allows: see cast.go. Factor turns a number into a time.
 	Cast   bool  `json:"cast,omitempty"`
 	Factor int64 `json:"factor,omitempty"`
+	// Branch is the record that From lies in, if Column lies as deep in the whole row: see lift.go.
+	Branch int `json:"branch,omitempty"`
 
 	// Without From, Default is a value in Avro's encoding, of the type that Column has in plan DefaultOf.
 	// If that is a Protobuf plan there is none, and the column gets what its field has there when it is absent.
@@ -160,6 +162,7 @@ func convertNumber(n int64, to, from column.Kind) (_ int64, fits bool) {
 type fill struct {
 	*Fill
 	to, from *column.Node
+	branch   *column.Node
 	declared *field   // for a default
 	source   *field   // for a Cast
 	records  []*Field // of its plan
@@ -176,8 +179,10 @@ type completion struct {
 func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	completions := make([]completion, len(l.Plans))
 	known := make([]origins, len(l.Plans))
+	lifts := map[int][]*fill{} // by plan; they come last, since any other may complete their branch
 	for i := range l.Fills {
 		f := &fill{Fill: &l.Fills[i], to: typedNode(s.tree, l.Fills[i].Column), from: typedNode(s.tree, l.Fills[i].From)}
+		f.branch = typedNode(s.tree, f.Branch)
 		if f.to != nil && f.From == 0 && uint(f.DefaultOf) < uint(len(roots)) && l.Plans[f.DefaultOf].Type != JSON {
 			f.declared = s.compileDeclared(f, roots[f.DefaultOf])
 			f.records = l.Plans[f.DefaultOf].Records
@@ -190,6 +195,10 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 				known[p] = originsOf(l.Plans[p].Root)
 			}
 			switch {
+			case f.branch != nil:
+				if f.liftsSoundly() {
+					lifts[p] = append(lifts[p], f)
+				}
 			case f.from != nil && f.Cast:
 				cast := *f
 				cast.source = findIn(f.from, roots[p:p+1], roots)
@@ -206,6 +215,9 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 		}
 	}
 	for i := range completions {
+		for _, f := range lifts[i] {
+			completions[i].add(f)
+		}
 		slices.Sort(completions[i].leaves)
 		completions[i].leaves = slices.Compact(completions[i].leaves)
 	}
@@ -312,7 +324,7 @@ func (f *field) find(n *column.Node) *field {
 func (s *Shredder) complete(c completion) {
 	for _, f := range c.fills {
 		switch {
-		case s.overBound:
+		case s.overBound, f.branch != nil && !s.hasBranch(f.branch):
 		case f.declared != nil:
 			s.fillDefault(f)
 		case f.Cast && f.to.Kind == column.String:
@@ -386,7 +398,7 @@ func (s *Shredder) copyInstances(to, from *column.Node) {
 		}
 		v.Undo(0)
 		for _, l := range instances {
-			v.AddLevels(l.rep, l.def)
+			v.AddLevels(l.rep, l.def-(from.Def-to.Def))
 		}
 	}
 	s.charge(nil, len(instances)*(to.Hi-to.Lo))
@@ -414,7 +426,8 @@ func (s *Shredder) copyCells(to, from *column.Vector, factor int64) (heldAll boo
 	value := start.Value
 	for entry := start.Entry; entry < len(from.Def); entry++ {
 		l := levelsAt(from, entry)
-		if l.def < from.Leaf.Def {
+		l.def -= from.Leaf.Def - to.Leaf.Def // they differ only for a Branch
+		if l.def < to.Leaf.Def {
 			to.AddLevels(l.rep, l.def)
 			continue
 		}

@@ -88,8 +88,8 @@ type Layout struct {
 
 	// isWidened is set only on a Shredder's copy, whose plans have borrowed all that they can.
 	isWidened bool
-	// isForOldRows is set likewise, by ForOldRows.
-	isForOldRows bool
+	// forNewRows is set likewise, by ForOldRows, to the layout that it was given.
+	forNewRows *Layout
 }
 
 // An Enum gives the number that stands for each symbol on the wire.

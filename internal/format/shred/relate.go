@@ -314,15 +314,22 @@ func newEchoes(old, l Layout) (ids []int) {
 	if old.Related > 0 || old.Edition > 0 {
 		known = newJSONMembers(old)
 	}
+	hadWholeObjects := slices.ContainsFunc(old.Plans, Plan.keepsObjectsWhole)
 	for member, columns := range newJSONMembers(l).columns {
 		for _, f := range columns {
 			isKnown := slices.ContainsFunc(known.columns[member], func(k *Field) bool { return k.Column == f.Column })
-			if len(columns) > 1 && !isKnown {
+			if (len(columns) > 1 || hadWholeObjects) && !isKnown {
 				ids = append(ids, f.Column)
 			}
 		}
 	}
 	return ids
+}
+
+// keepsObjectsWhole reports whether p puts a whole JSON object into one column. Its rows then have members, and no leftovers.
+func (p Plan) keepsObjectsWhole() bool {
+	takesObjects := func(f *Field) bool { return f.Wire == wireText || f.Kind == column.Map }
+	return p.Root.Wire == wireBare && slices.ContainsFunc(p.Root.Fields, takesObjects)
 }
 
 // A declaration is what an Avro schema says of a field or a named type for the sake of other versions.
@@ -359,6 +366,7 @@ type relater struct {
 	retold  []int                   // the columns that copy a new one, which rows with leftovers may gain
 	lacking []int                   // the columns of defaults that cannot be described
 	bearers map[jsonMember][]bearer // by a name in one case
+	isUnion map[int]bool            // by plan, whether its whole value is one
 
 	// What is left of each bound.
 	bytesLeft int // of schemas
@@ -375,6 +383,7 @@ type relater struct {
 func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
 	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes}
 	r.bearers = map[jsonMember][]bearer{}
+	r.isUnion = map[int]bool{}
 	r.protobufSchemas = protobufHistory(schemas)
 	if len(l.Outlines) == 0 || unpack(l.Outlines, &r.outlines) != nil || r.outlines == nil {
 		r.outlines = map[int]outline{} // the schemas tell the same
@@ -422,6 +431,7 @@ func (r *relater) families() [][]occurrence {
 		case p.Type == Avro:
 			root.parsed = r.declarationsOf(i, s)
 			names[i] = recordNames(root.parsed, s)
+			r.isUnion[i] = slices.Contains(names[i], noRecord) && slices.ContainsFunc(p.Root.Fields, (*Field).isChoice)
 		case p.Type == Protobuf && p.Message != nil:
 			root.message = r.messageName(p, s)
 			if root.message != "" {
@@ -469,12 +479,15 @@ func (s Schema) textBytes() int {
 	return size
 }
 
+// noRecord is the family of the Avro schemas that are anything else.
+const noRecord = "no record"
+
 func recordNames(root *Field, s Schema) (names []string) {
 	switch {
 	case root == nil:
 		return nil
 	case root.declared == nil:
-		return []string{"no record"}
+		return []string{noRecord}
 	}
 	for _, name := range root.declared.names {
 		names = append(names, "record "+name)

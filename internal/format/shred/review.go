@@ -23,7 +23,10 @@ func (l Layout) Reviewed(version int) Layout {
 	if len(l.Plans) > 1 && (l.Inferred != nil || l.PlainJSON != 0) {
 		l.Related = 0 // for followRenamesInJSON
 	}
-	if missed := l.mayHaveMissed(); len(missed) > 0 {
+	if (len(l.Plans) > 1 || l.Inferred != nil) && slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.Type == Avro }) {
+		l.Related = 0 // for liftBranches and hasOnlyItsField
+	}
+	if missed := slices.Concat(l.mayHaveMissed(), l.besideWholeObjects()); len(missed) > 0 {
 		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: slices.Min(missed) - 1})
 		l.addGain(version, missed)
 	}
@@ -31,6 +34,21 @@ func (l Layout) Reviewed(version int) Layout {
 		l.reread(version)
 	}
 	return l
+}
+
+// besideWholeObjects returns the columns of JSON members, if Edition 1 may have left those only in the column of a whole value.
+func (l Layout) besideWholeObjects() (ids []int) {
+	if !slices.ContainsFunc(l.Plans, Plan.keepsObjectsWhole) {
+		return nil
+	}
+	for member, columns := range newJSONMembers(l).columns {
+		for _, f := range columns {
+			if member.parent == 0 {
+				ids = append(ids, f.Column)
+			}
+		}
+	}
+	return ids
 }
 
 // mayHaveMissed returns the columns that a backfill of Edition 1 may have left null without an error.

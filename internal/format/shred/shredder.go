@@ -68,7 +68,9 @@ type Shredder struct {
 	madeUp      map[int]string           // see madeUpNames
 	instance    uint64                   // counts the structs walked
 
-	boundForOldRows map[int]bool // the layout's boundColumns, if it is ForOldRows
+	boundForOldRows  map[int]bool // the layout's boundColumns, if it is ForOldRows
+	layoutForNewRows *Layout      // likewise, what it was made from
+	forNewRows       *Shredder    // of that, once a row has needed it
 
 	// The value being walked. A walk that cannot go on sets at to the end, so
 	// that every open struct and list is closed with what it has.
@@ -155,6 +157,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		}
 	}
 	s.hasColumns = slices.ContainsFunc(layout.Typed, func(c column.Column) bool { return c.Name != KeyColumn })
+	s.layoutForNewRows = layout.forNewRows
 	s.isWhole = layout.Whole
 	if layout.Whole {
 		return s, nil
@@ -176,7 +179,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	s.members = newJSONMembers(layout)
 	s.unnamed = unnamedColumns(layout, s.members)
 	s.madeUp = layout.madeUpNames(tree)
-	if layout.isForOldRows {
+	if layout.forNewRows != nil {
 		s.boundForOldRows = layout.boundColumns()
 	}
 	s.enums = enumsOf(layout.Plans)

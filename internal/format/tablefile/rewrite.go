@@ -269,8 +269,9 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte, commitMillis int64) sh
 	}
 	shredder := r.writer.shredder
 	versions := r.versionsOf(old, value, schemaHeader)
+	shredAmong := shredder.ShredAmong
 	read := func() shred.Row {
-		row := shredder.ShredAmong(value, schemaHeader, versions)
+		row := shredAmong(value, schemaHeader, versions)
 		if staysWhole {
 			row.Shape = nil
 		}
@@ -286,6 +287,12 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte, commitMillis int64) sh
 		shredder.EmptyBorrowedLists = true
 		row = read()
 		shredder.EmptyBorrowedLists = false
+		filled, lost = r.compareCells(row)
+	}
+	if lost && (!hasLeftovers || string(old.Unfit) == notCaughtUp) {
+		r.undo(row)
+		shredAmong = shredder.ShredAsNew
+		row = read()
 		filled, lost = r.compareCells(row)
 	}
 	better := filled || showsMore(row, old)
