@@ -3,6 +3,7 @@ package interop
 import (
 	"encoding/binary"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -18,7 +19,7 @@ func TestEnginesGetNamesAndFilesOfOneMomentOrAnError(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 1, StoreProfile: "none"})
-	registry, err := sr.NewClient(sr.URLs(c.Info().Registry))
+	registry, err := sr.NewClient(sr.URLs(c.Info().Registry), sr.HTTPClient(&http.Client{Timeout: harness.Patience}))
 	harness.Must(t, err)
 	client, rows := c.Client(), int64(0)
 	commit := func(kind, price string) (snapshot string) {
@@ -107,6 +108,15 @@ func TestEnginesGetNamesAndFilesOfOneMomentOrAnError(t *testing.T) {
 	if got, err := flink.try("values", at(fmt.Sprint(oldest)), "price", "_kafka_offset = 0"); err == nil && fmt.Sprint(got.Values) != "[map[price:5]]" {
 		t.Errorf("Flink finds %v in the oldest snapshot on offer", got.Values)
 	}
+
+	// Unless Flink has regard to case, it takes m.value.Value for m.value.
+	c.CreateTopic("twins", 1)
+	id, err := registry.RegisterSchema(t.Context(), "twins-value", sr.Schema{Schema: `{"type":"record","name":"R","fields":[{"name":"n","type":"int"},
+		{"name":"m","type":{"type":"map","values":{"type":"record","name":"A","fields":[{"name":"Value","type":"int"}]}}}]}`}, -1, -1)
+	harness.Must(t, err)
+	value := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(id)), "\x0a\x00"...)
+	harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "twins", Value: value}).FirstErr())
+	right(flink, "[map[n:5]]", "values", "live.twins", "n", "n > 1")
 
 	// Java's library cannot read this filter as it has written it, so a plan must not repeat it.
 	right(spark, both, "values", "live.orders", "price", "price < double('Infinity') ORDER BY _kafka_offset")

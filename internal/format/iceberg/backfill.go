@@ -66,10 +66,13 @@ type Properties struct {
 	Withheld string `json:"tarn.withheld-columns,omitempty"`
 	// Nested is Schema.NestedFileNames as a JSON object, or empty.
 	Nested string `json:"tarn.nested-file-names,omitempty"`
+	// CaseSensitive is for Flink, which takes a table's properties for the options of its scans. See hasTwinInLowerCase.
+	CaseSensitive bool `json:"case-sensitive,string,omitempty"`
 	History
 }
 
 func propertiesOf(s Schema) (p Properties) {
+	p.CaseSensitive = slices.ContainsFunc(s.Columns, hasTwinInLowerCase)
 	if !slices.ContainsFunc(s.Columns, func(c column.Column) bool { return c.ID == column.ExtraID }) {
 		return p
 	}

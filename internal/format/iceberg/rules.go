@@ -23,6 +23,22 @@ func (s Schema) Check() error {
 	return nil
 }
 
+// hasTwinInLowerCase reports whether Java's library cannot index the names under c without regard to case.
+// It also calls m.value.Key by the short name m.Key, which is then the same as m.key.
+func hasTwinInLowerCase(c column.Column) bool {
+	if c.Kind == column.List || c.Kind == column.Map {
+		for _, member := range c.Children[len(c.Children)-1].Children {
+			isTwin := func(own column.Column) bool {
+				return member.Name != own.Name && column.FoldCase(member.Name) == own.Name
+			}
+			if slices.ContainsFunc(c.Children, isTwin) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(c.Children, hasTwinInLowerCase)
+}
+
 // MendSchemas tells apart the columns to which an earlier release gave one name. Engines parse all of a table's
 // schemas, so that of an old snapshot would keep them from the newest too. It does not change the slices that m had.
 func (m *Metadata) MendSchemas() error {

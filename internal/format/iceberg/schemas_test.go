@@ -55,3 +55,22 @@ func TestASnapshotFromBeforeABackfillKeepsItsSchemaOrExpires(t *testing.T) {
 		t.Errorf("the oldest snapshot is %d, want %d", oldest, whole)
 	}
 }
+
+// What Flink makes of that is tested in test/interop.
+func TestATableWhoseShortNamesDifferOnlyInCaseIsScannedWithRegardToCase(t *testing.T) {
+	for member, want := range map[string]string{"Value": "map", "KEY": "map", "Element": "list", "value": "", "Type": ""} {
+		record := column.Column{Kind: column.Struct, Children: []column.Column{{Name: member, Kind: column.Int}}}
+		element, value := record, record
+		element.Name, value.Name = "element", "value"
+		for _, c := range []column.Column{
+			{Kind: column.List, Children: []column.Column{element}},
+			{Kind: column.Map, Children: []column.Column{{Name: "key", Kind: column.String}, value}},
+		} {
+			var m iceberg.Metadata
+			m.SetSchema(iceberg.Schema{Columns: []column.Column{{Kind: column.Struct, Children: []column.Column{c}}}})
+			if got := m.Properties.CaseSensitive; got != (string(c.Kind) == want) {
+				t.Errorf("with %s in a %s, case-sensitive is %v", member, c.Kind, got)
+			}
+		}
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func describe(columns []column.Column) string {
@@ -199,20 +198,4 @@ func TestAnOlderTableLosesTheColumnThatAnEngineRefuses(t *testing.T) {
 		shown, _ := layout.Shown(Naming{})
 		check(t, checkNames(shown, "", map[string]string{}))
 	}
-}
-
-// Iceberg's Java library also calls m.value.Value by the short name m.Value. Flink has it index
-// all names in lower case, which fails if two differ only in that.
-func TestNoShortNameOfAColumnDiffersFromAnotherOnlyInCase(t *testing.T) {
-	layout, err := Evolve(Layout{Extra: true}, []Schema{record(1,
-		`{"name":"m","type":{"type":"map","values":{"type":"record","name":"A","fields":[{"name":"Type","type":"int"},{"name":"Value","type":"int"}]}}}`)})
-	check(t, err)
-	entry := layout.Typed[0].Children
-	var verdict error
-	for _, member := range entry[1].Children {
-		if member.Name != entry[1].Name && sameInSQL(member.Name, entry[1].Name) {
-			verdict = fmt.Errorf("the table has %s", describe(layout.Typed))
-		}
-	}
-	knownbug.Shows(t, verdict)
 }
