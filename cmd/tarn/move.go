@@ -84,7 +84,13 @@ func (c *moveCmd) findObjects(ctx context.Context, cat catalog.Catalog, store ob
 
 // retire marks the old bucket. Unless the operator has said how to reach that, it may well be gone, which must not prevent a move.
 func (c *moveCmd) retire(ctx context.Context, move cluster.Move) error {
-	err := retireAny(ctx, move, c.waysToOriginal(move.From))
+	err := retireAny(ctx, c.waysToOriginal(move.From), func(ctx context.Context, way objstore.S3Config) error {
+		original, err := objstore.NewS3(ctx, way)
+		if err != nil {
+			return err
+		}
+		return move.Retire(ctx, original)
+	})
 	if err == nil {
 		return nil
 	}
@@ -96,26 +102,45 @@ func (c *moveCmd) retire(ctx context.Context, move cluster.Move) error {
 	return nil
 }
 
-// retireAny tries all ways at once, and succeeds if one does.
-func retireAny(ctx context.Context, move cluster.Move, ways []objstore.S3Config) error {
-	if len(ways) == 0 {
+// retireAny tries all ways to all addresses at once. It succeeds if one marks the original, or if every address leads to the new bucket.
+func retireAny(ctx context.Context, addresses [][]objstore.S3Config, retire func(context.Context, objstore.S3Config) error) error {
+	if len(addresses) == 0 {
 		return errors.New("the catalog does not have its address")
 	}
 	ctx, cancel := context.WithTimeout(ctx, retireTimeout)
+	defer cancel()
+	errs := make([]error, len(addresses))
+	var tries sync.WaitGroup
+	for i, ways := range addresses {
+		tries.Go(func() {
+			errs[i] = retireAt(ctx, ways, retire)
+			if errs[i] == nil {
+				cancel()
+			}
+		})
+	}
+	tries.Wait()
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, cluster.ErrNewBucket) })...)
+}
+
+// retireAt tries the ways to one address, until one has reached this cluster's bucket there.
+func retireAt(ctx context.Context, ways []objstore.S3Config, retire func(context.Context, objstore.S3Config) error) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	errs := make([]error, len(ways))
 	var tries sync.WaitGroup
 	for i, way := range ways {
 		tries.Go(func() {
-			original, err := objstore.NewS3(ctx, way)
-			if err == nil {
-				err = move.Retire(ctx, original)
+			err := retire(ctx, way)
+			if err == nil || errors.Is(err, cluster.ErrNewBucket) {
+				cancel()
 			}
 			if err != nil {
 				errs[i] = fmt.Errorf("bucket %s %s: %w", way.Bucket, way.Endpoints, err)
-				return
 			}
-			cancel()
 		})
 	}
 	tries.Wait()
@@ -125,8 +150,9 @@ func retireAny(ctx context.Context, move cluster.Move, ways []objstore.S3Config)
 	return errors.Join(errs...)
 }
 
-// waysToOriginal returns the settings that may lead to the old bucket. What neither flags nor addresses tell is as for the new one.
-func (c *moveCmd) waysToOriginal(addresses []string) (ways []objstore.S3Config) {
+// waysToOriginal returns, for each address, the settings that may lead to the old bucket.
+// What neither flags nor addresses tell is as for the new one.
+func (c *moveCmd) waysToOriginal(addresses []string) (ways [][]objstore.S3Config) {
 	old := c.settings()
 	old.Region = cmp.Or(c.OldS3Region, old.Region)
 	if key := os.Getenv(oldAccessKeyVariable); key != "" {
@@ -138,11 +164,11 @@ func (c *moveCmd) waysToOriginal(addresses []string) (ways []objstore.S3Config) 
 	}
 	if c.OldS3Endpoint != "" || c.OldS3Bucket != "" {
 		old.Bucket = cmp.Or(c.OldS3Bucket, old.Bucket)
-		return []objstore.S3Config{old}
+		return [][]objstore.S3Config{{old}}
 	}
 	for _, address := range addresses[max(0, len(addresses)-maxOldAddresses):] {
 		if !strings.HasPrefix(address, up.StoreAlias+"/") {
-			ways = append(ways, old.At(address)...)
+			ways = append(ways, old.At(address))
 		}
 	}
 	return ways

@@ -64,8 +64,13 @@ func (s *scene) moveTo(cat catalog.Catalog, store objstore.Store) error {
 func (s *scene) moveConfig(to objstore.Store) MoveConfig {
 	return MoveConfig{
 		Store: to, Logger: quiet,
-		Find:   func(context.Context) error { return nil },
-		Retire: func(ctx context.Context, move cluster.Move) error { return move.Retire(ctx, s.store) },
+		Find: func(context.Context) error { return nil },
+		Retire: func(ctx context.Context, move cluster.Move) error {
+			if err := move.Retire(ctx, s.store); !errors.Is(err, cluster.ErrNewBucket) {
+				return err
+			}
+			return nil
+		},
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,6 +28,9 @@ const (
 // ErrMovedAway is the ErrOldBucket of an original that has a moved mark.
 var ErrMovedAway = fmt.Errorf("`tarn move` has taken the cluster to another bucket, so give that one's address; "+
 	"if it is lost, with all events since the move, delete %s here and restore: %w", movedFolder, ErrOldBucket)
+
+// ErrNewBucket is what Retire makes of an address that leads to the new bucket. Another may still lead to the original.
+var ErrNewBucket = errors.New("it is the new bucket")
 
 // A Move is one that has begun.
 type Move struct {
@@ -86,7 +90,7 @@ func (m Move) Retire(ctx context.Context, original objstore.Store) error {
 	case len(marks) == 0 || marks[len(marks)-1].cluster != m.mark.cluster:
 		return fmt.Errorf("it does not hold cluster %s", m.mark.cluster)
 	case m.mark.isReachedBy(marks):
-		return nil
+		return ErrNewBucket
 	}
 	for spare := range markCopies {
 		m.mark.spare = spare
