@@ -56,7 +56,7 @@ func (b *builder) lostTopics(ctx context.Context) (map[topic.ID]bool, error) {
 		}
 	}
 	for object := range b.objects {
-		if id, ok := topicOf(object); ok && (!b.mayBeStray(object) || backup.IsDeletionMark(object)) {
+		if id, ok := topicOf(object); ok && (!b.mayBeStray(object) || b.provesDeletion(id, object)) {
 			delete(lost, id)
 		}
 	}
@@ -74,6 +74,14 @@ func (b *builder) lostTopics(ctx context.Context) (map[topic.ID]bool, error) {
 		}
 	}
 	return lost, err
+}
+
+// provesDeletion reports whether an object is a topic's deletion mark, and no restore has brought that topic back since.
+func (b *builder) provesDeletion(id topic.ID, object string) bool {
+	marked, _ := cluster.GenerationOf(object)
+	return backup.IsDeletionMark(object) && !slices.ContainsFunc(b.passedOver, func(f backup.Fork) bool {
+		return f.Since > marked && f.Ends[id] != nil
+	})
 }
 
 // namingLag is how many generations a compactor may be behind as it names a file. One that is

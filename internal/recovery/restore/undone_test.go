@@ -113,3 +113,22 @@ func TestNoOneObjectThatIsLostWithTheCatalogUndoesAConfirmedDenial(t *testing.T)
 		})
 	}
 }
+
+func TestADeletedTopicThatARestoreHasBroughtBackOutlivesTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		older := must(backup.Take(w.ctx, w.Catalog))
+		late := w.Create("late", 1)
+		w.Produce(late)
+		w.fold(late)
+		newer := must(backup.Take(w.ctx, w.Catalog))
+		w.Must(w.Topics.Delete(w.ctx, late.ID))
+		w.record()
+		w.restoreFromFile(newer)
+
+		account := w.restoreFromFile(older)
+		if w.Topics.Current().ByID(late.ID) == nil {
+			t.Errorf("the topic is gone:\n%s", account)
+		}
+	})
+}
