@@ -225,8 +225,10 @@ func repairAnEarlierFile(t *testing.T, withMap bool) {
 		l.write("a b=2")
 		l.expect(2*time.Minute, "2:c=1 4:b=2")
 
-		if !withMap {
-			must(0, l.store.Memory.Delete(l.t.Context(), index.HoleMapName(l.files()[0].Object)))
+		for _, object := range l.store.Objects("") {
+			if _, isMap := index.FileOfHoleMap(object.Name); isMap && !withMap {
+				must(0, l.store.Memory.Delete(l.t.Context(), object.Name))
+			}
 		}
 		must(0, l.store.Memory.Delete(l.t.Context(), l.files()[0].Object))
 		if report := must(repair.Run(l.t.Context(), repair.Config{Catalog: l.catalog, Store: l.store, Bucket: bucket})); len(report.Lost) > 0 {

@@ -72,14 +72,7 @@ func TestARestoreFromAnOldFileBringsNoDeletedKeyBack(t *testing.T) {
 		l.write("a b=2")
 		l.expect(4*time.Minute, "2:c=1 4:b=2")
 
-		l.end()
-		for _, image := range l.store.Objects(backup.Folder) {
-			must(0, l.store.Memory.Delete(ctx, image.Name))
-		}
-		fresh := catalog.NewMemory()
-		must(0, l.restoreInto(fresh, file))
-		l.catalog = fresh
-		l.link = fresh
+		l.restoreFromFile(file)
 		l.restartAll(l.nodes)
 		l.expect(2*time.Minute, "2:c=1 4:b=2")
 	})
@@ -96,5 +89,42 @@ func TestARepairWithoutAHoleMapBringsNoDeletedKeyBack(t *testing.T) {
 			verdict = fmt.Errorf("key %s is back", first.Key)
 		}
 		knownbug.Shows(l.t, verdict)
+	})
+}
+
+// restoreFromFile loses the catalog and all images, and leaves no node running.
+func (l *ledger) restoreFromFile(file *backup.Image) {
+	l.end()
+	for _, image := range l.store.Objects(backup.Folder) {
+		must(0, l.store.Memory.Delete(l.t.Context(), image.Name))
+	}
+	fresh := catalog.NewMemory()
+	must(0, l.restoreInto(fresh, file))
+	l.catalog = fresh
+	l.link = fresh
+}
+
+// The table gets no event after the backup, so the restore leaves it with a file that was compacted again and swept.
+func TestARepairAfterARestoreFromAnOldFileBringsNoDeletedKeyBack(t *testing.T) {
+	withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
+		l.write("a=1 b=1 c=1")
+		time.Sleep(time.Minute)
+		l.loseAndRestoreCatalog()
+		l.skip(time.Hour)
+		l.write("a d=1")
+		l.expect(4*time.Minute, "1:b=1 2:c=1 4:d=1")
+		l.alter(topic.MaxCompactionLagMs, "120000")
+		l.alter(topic.MinCompactionLagMs, "120000")
+		l.write("b=2")
+		l.expect(time.Minute, "1:b=1 2:c=1 4:d=1 5:b=2")
+		file := must(backup.Take(l.t.Context(), l.catalog))
+		l.expect(6*time.Minute, "2:c=1 4:d=1 5:b=2")
+
+		l.restoreFromFile(file)
+		if report := must(repair.Run(l.t.Context(), repair.Config{Catalog: l.catalog, Store: l.store, Bucket: bucket})); len(report.Lost) > 0 {
+			l.t.Error(report.Summary())
+		}
+		l.restartAll(l.nodes)
+		l.expect(4*time.Minute, "2:c=1 4:d=1 5:b=2")
 	})
 }

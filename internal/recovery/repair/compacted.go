@@ -81,15 +81,21 @@ func (all tombstones) add(some rows, ends offsets) {
 	}
 }
 
-// droppedFrom returns the holes of a file, as far as a map tells. For offsets that no known file has, it is allDropped.
+// droppedFrom returns the holes among a node's offsets, as far as maps tell.
 func (t *tableLook) droppedFrom(ctx context.Context, n *index.Node) (index.HoleMap, error) {
-	if n.Object == "" {
+	wasCompacted := n.Holes().Of(hole.Compacted) > 0
+	if n.Object != "" && wasCompacted {
+		own, err := t.readHoleMap(ctx, index.HoleMapName(n.Object))
+		if err != nil || !own.IsZero() {
+			return own, err
+		}
+	}
+	// A restore from an old backup may name a file that has been compacted since, and swept with its map.
+	_, exists := t.sizes[n.Object]
+	if n.Object == "" || wasCompacted || !exists && t.topic.Config.Compacts() {
 		return t.allDropped(ctx)
 	}
-	if n.Holes().Of(hole.Compacted) == 0 {
-		return index.HoleMap{}, nil
-	}
-	return t.readHoleMap(ctx, index.HoleMapName(n.Object))
+	return index.HoleMap{}, nil
 }
 
 // readHoleMap returns an empty one in place of one that is lost.

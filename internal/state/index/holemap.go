@@ -101,6 +101,9 @@ func visitRows(data []byte, visit func(partition int32, rows Span)) error {
 	return nil
 }
 
+// IsZero reports whether m tells of no hole.
+func (m HoleMap) IsZero() bool { return len(m.spans) == 0 }
+
 // Within returns the holes among a run's offsets, and how many those are.
 func (m HoleMap) Within(run Run) (spans []Span, count int64) {
 	all := m.spans[run.Partition]
