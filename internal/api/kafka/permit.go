@@ -37,7 +37,7 @@ func (who *caller) onGroup(op access.Operation, name string) error {
 func (who *caller) onTopic(op access.Operation, name string) error { return who.to(op).check(name) }
 
 func (who *caller) toCreate(name string) error {
-	if !who.noted().AllowsEither(access.Create, access.Topic(name), access.Create, access.Cluster) {
+	if !who.noted().AllowsCreating(name) {
 		return errTopicDenied
 	}
 	return nil

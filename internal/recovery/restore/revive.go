@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -15,7 +16,7 @@ import (
 )
 
 // RecoveredPrefix, followed by its id, names a topic that only table files tell of. They do not have its name.
-const RecoveredPrefix = "tarn_recovered_"
+const RecoveredPrefix = access.RecoveredPrefix
 
 // revive makes again the topics and partitions that have table files, but are in no image.
 // They get lanes of their own, since nothing says which they had.

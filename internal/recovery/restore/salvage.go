@@ -8,12 +8,13 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // SalvagePrefix, followed by the new epoch, names the topic of salvaged events.
-const SalvagePrefix = "tarn_salvage_"
+const SalvagePrefix = access.SalvagePrefix
 
 // The headers that follow a salvaged event's own.
 const (

@@ -33,6 +33,12 @@ func (r *Rights) AllowsEither(op Operation, on Resource, otherOp Operation, othe
 	return r.rely(use{op: op, kind: on.Kind, name: on.Name, or: &use{op: otherOp, kind: other.Kind, name: other.Name}})
 }
 
+// AllowsCreating reports whether a topic may be created. A grant on it or on the cluster will do, unless the topic is denied.
+func (r *Rights) AllowsCreating(topic string) bool {
+	onCluster := &use{op: Create, kind: ClusterKind, name: Cluster.Name}
+	return r.rely(use{op: Create, kind: TopicKind, name: topic, or: onCluster, denialIsFinal: true})
+}
+
 // rely is has, and tells the Warrant of a "yes".
 func (r *Rights) rely(u use) bool {
 	allowed := r.has(u)
@@ -43,23 +49,47 @@ func (r *Rights) rely(u use) bool {
 }
 
 func (r *Rights) has(u use) bool {
-	return r.grants(u.op, Resource{u.kind, u.name}) || u.or != nil && r.has(*u.or)
+	granted, denied := r.judge(u.op, Resource{u.kind, u.name})
+	if denied && u.denialIsFinal {
+		return false
+	}
+	return granted || u.or != nil && r.has(*u.or)
 }
 
-func (r *Rights) grants(op Operation, on Resource) bool {
+// judge gives neither answer if no ACL speaks of op on a resource.
+func (r *Rights) judge(op Operation, on Resource) (granted, denied bool) {
 	if r.super {
-		return true
+		return true, false
 	}
-	allowed := false
 	for i := range r.acls {
 		if a := &r.acls[i]; a.Kind == on.Kind && a.covers(op) && a.names(on.Name) {
 			if a.Permission == Deny {
-				return false
+				return false, true
 			}
-			allowed = true
+			readsOthers := op == Read && on.Kind == TopicKind && holdsOthersEvents(on.Name)
+			granted = granted || !readsOthers || r.reachesOthersEvents(a)
 		}
 	}
-	return allowed
+	return granted, false
+}
+
+// A restore makes topics whose names begin so. Their events may have been any topic's.
+const (
+	SalvagePrefix   = "tarn_salvage_"
+	RecoveredPrefix = "tarn_recovered_"
+)
+
+func holdsOthersEvents(topic string) bool {
+	return strings.HasPrefix(topic, SalvagePrefix) || strings.HasPrefix(topic, RecoveredPrefix)
+}
+
+// reachesOthersEvents reports whether a grant of Read holds for such a topic:
+// it was written for one, or the user may read every topic anyway.
+func (r *Rights) reachesOthersEvents(grant *ACL) bool {
+	if grant.Name != Wildcard {
+		return holdsOthersEvents(grant.Name)
+	}
+	return !slices.ContainsFunc(r.acls, func(a ACL) bool { return a.Permission == Deny && a.Kind == TopicKind && a.covers(Read) })
 }
 
 // AllowsSome reports whether op is allowed on any resource of a kind, whether

@@ -69,6 +69,31 @@ func TestACLsDecideAsKafkasDo(t *testing.T) {
 	}
 }
 
+func TestTheTopicsThatARestoreMakesShowNobodyMoreThanBefore(t *testing.T) {
+	all, notSalaries := onTopic(Allow, Read, "*"), onTopic(Deny, Read, "salaries")
+	for _, prefix := range []string{"tarn_salvage_", "tarn_recovered_"} {
+		name := prefix + "2"
+		for _, c := range []struct {
+			name string
+			acls []ACL
+			want bool
+		}{
+			{"every topic", []ACL{all}, true},
+			{"all but one", []ACL{all, notSalaries}, false},
+			{"all but a prefix", []ACL{onTopic(Allow, All, "*"), onTopic(Deny, All, "sal+")}, false},
+			{"a denial of writing", []ACL{all, onTopic(Deny, Write, "salaries")}, true},
+			{"a prefix that fits by chance", []ACL{onTopic(Allow, Read, "ta+")}, false},
+			{"a grant by name", []ACL{onTopic(Allow, Read, name), all, notSalaries}, true},
+			{"a grant on all such topics", []ACL{onTopic(Allow, Read, prefix+"+")}, true},
+			{"a denial by name", []ACL{onTopic(Allow, Read, prefix+"+"), onTopic(Deny, Read, name)}, false},
+		} {
+			if got := rightsOf(c.acls...).Allows(Read, Topic(name)); got != c.want {
+				t.Errorf("%s, for %s: got %v", c.name, name, got)
+			}
+		}
+	}
+}
+
 func TestAllowsSomeAgreesWithTryingEveryName(t *testing.T) {
 	acl := rapid.Custom(func(t *rapid.T) ACL {
 		return onTopic(rapid.SampledFrom([]Permission{Allow, Deny}).Draw(t, "permission"), rapid.SampledFrom([]Operation{All, Read, Write}).Draw(t, "op"),

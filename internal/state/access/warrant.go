@@ -27,6 +27,8 @@ type use struct {
 	kind Kind
 	name string
 	or   *use // another that would do as well, or nil
+
+	denialIsFinal bool // the other will not do if an ACL denies this one
 }
 
 // A RevokedError says that a request has lost a right on which it relied.
