@@ -8,6 +8,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -22,8 +23,44 @@ func (c *comparison) compareEvents(ctx context.Context) error {
 	all.SetLimit(comparedAtOnce)
 	for _, p := range c.old.places() {
 		all.Go(func() error { return c.compareOldest(ctx, p, c.old.end(p)) })
+		// Where keys expire too, one that only Tarn has may just not have expired there yet.
+		if c.old.hasPolicy(p.topic, "compact") && !c.old.hasPolicy(p.topic, "delete") {
+			all.Go(func() error { return c.compareKeys(ctx, p) })
+		}
 	}
 	return all.Wait()
+}
+
+// compareKeys finds deleted keys that would come back. Kafka may remove a tombstone while MirrorMaker is stopped.
+func (c *comparison) compareKeys(ctx context.Context, p place) error {
+	seed := maphash.MakeSeed()
+	old, oldErr := c.old.liveKeys(ctx, p, seed)
+	extra, err := c.tarn.liveKeys(ctx, p, seed)
+	if err := errors.Join(oldErr, err); err != nil {
+		return err
+	}
+	for key := range old {
+		delete(extra, key)
+	}
+	if len(extra) > 0 {
+		c.differ("%v has %d keys on Tarn that the old cluster has deleted; copy it again", p, len(extra))
+	}
+	return nil
+}
+
+// liveKeys returns the hashes of the keys whose last event is no tombstone.
+func (s *side) liveKeys(ctx context.Context, p place, seed maphash.Seed) (map[uint64]bool, error) {
+	live := map[uint64]bool{}
+	err := s.scan(ctx, p, 0, func(event *kgo.Record) {
+		switch key := maphash.Bytes(seed, event.Key); {
+		case event.Key == nil:
+		case event.Value == nil:
+			delete(live, key)
+		default:
+			live[key] = true
+		}
+	})
+	return live, err
 }
 
 // compareOldest looks on Tarn for the events of so many offsets, from the oldest that has not expired.

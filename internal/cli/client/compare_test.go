@@ -142,6 +142,11 @@ func TestCompareCallsACopyCompleteOnlyIfItIs(t *testing.T) {
 			state{settings: compact, events: "a1 b1 b c1"},
 			state{settings: compact, events: "a1 b1 c1 c1"}, "first that of the old offset 2",
 		},
+		{
+			"a tombstone that went before it was copied",
+			state{settings: dropsTombstones, events: "a1 b1 b c1", compacted: true},
+			state{settings: dropsTombstones, events: "a1 b1 c1"}, "has 1 keys on Tarn that the old cluster has deleted",
+		},
 		{"Tarn would compact sooner", state{settings: keepsAWeek, events: "a1"}, state{settings: compact, events: "a1"}, "min.compaction.lag.ms=604800000"},
 		{"Tarn would drop tombstones sooner", state{settings: compact, events: "a1"}, state{settings: dropsTombstones, events: "a1"}, "delete.retention.ms=86400000"},
 		{
