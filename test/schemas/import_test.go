@@ -1,6 +1,7 @@
 package schemas
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // An importScene is two registries. Tarn's is secured.
@@ -121,4 +123,17 @@ func TestImportKeepsAPermanentlyDeletedVersionsIDFromNewSchemas(t *testing.T) {
 	if later, err := s.new.SchemaByVersion(ctx, "later", 1); later.ID <= 2 {
 		t.Errorf("a new schema got the id %d and %v, though copied events carry 2", later.ID, err)
 	}
+}
+
+func TestImportNoticesThatAPermanentlyDeletedVersionsIDIsTaken(t *testing.T) {
+	s, ctx := newImportScene(t), t.Context()
+	s.register(s.new, "trial", "string")
+	s.register(s.old, "undone", "int")
+	harness.Must(t, s.old.DeleteSchema(ctx, "undone", 1, sr.SoftDelete), s.old.DeleteSchema(ctx, "undone", 1, sr.HardDelete))
+
+	var verdict error
+	if s.tarn.Command("schema", "import", "--from", s.oldURL).Run() == nil {
+		verdict = errors.New("the import passed, and id 1 means another schema on Tarn")
+	}
+	knownbug.Shows(t, verdict)
 }
