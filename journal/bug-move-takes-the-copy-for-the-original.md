@@ -4,6 +4,6 @@
 
 **Cause.** An address that led to the new bucket counted as a success, and ended the tries of the others.
 
-**Fix.** Only a stored mark does that. A move is silent without one only if every address leads to the new bucket. It costs nothing.
+**Fix.** Only a stored mark does that. A move that stores none always says so, even if every address leads to the new bucket, as when it is run a second time.
 
 **Test.** `TestAnAddressThatLeadsToTheCopyDoesNotPassForTheOriginal`.

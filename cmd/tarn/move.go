@@ -102,7 +102,7 @@ func (c *moveCmd) retire(ctx context.Context, move cluster.Move) error {
 	return nil
 }
 
-// retireAny tries all ways to all addresses at once. It succeeds if one marks the original, or if every address leads to the new bucket.
+// retireAny tries all ways to all addresses at once. It succeeds only if one marks the original.
 func retireAny(ctx context.Context, addresses [][]objstore.S3Config, retire func(context.Context, objstore.S3Config) error) error {
 	if len(addresses) == 0 {
 		return errors.New("the catalog does not have its address")
@@ -123,7 +123,12 @@ func retireAny(ctx context.Context, addresses [][]objstore.S3Config, retire func
 	if slices.Contains(errs, nil) {
 		return nil
 	}
-	return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, cluster.ErrNewBucket) })...)
+	errs = slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, cluster.ErrNewBucket) })
+	if len(errs) == 0 {
+		// So it is after an earlier move, and if all addresses have been pointed at the copy.
+		return errors.New("every address that is known leads to the new bucket")
+	}
+	return errors.Join(errs...)
 }
 
 // retireAt tries the ways to one address, until one has reached this cluster's bucket there.

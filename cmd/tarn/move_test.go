@@ -12,7 +12,7 @@ import (
 )
 
 func TestAnAddressThatLeadsToTheCopyDoesNotPassForTheOriginal(t *testing.T) {
-	for other, succeeds := range map[string]bool{"original": true, "copy": true, "silent": false} {
+	for other, succeeds := range map[string]bool{"original": true, "copy": false, "silent": false} {
 		synctest.Test(t, func(t *testing.T) {
 			marked := false
 			addresses := [][]objstore.S3Config{{{Bucket: "silent"}, {Bucket: "copy"}}, {{Bucket: "silent"}, {Bucket: other}}}
