@@ -8,4 +8,6 @@
 
 **Cost.** Such a schema is built and compared twice, and some changes that passed are now refused.
 
-**Test.** `TestKeywordsBesideARefDoNotCountInDraft7`.
+**Missed at first.** Keywords such as `not` are compared by their spelling, which a change of draft leaves alone. Independent testing of the fix found that. Two nodes of which only one has lost keywords now differ.
+
+**Tests.** `TestKeywordsBesideARefDoNotCountInDraft7` and `TestAChangeOfDraftCountsUnderAnOpaqueKeyword`.

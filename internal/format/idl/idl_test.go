@@ -429,3 +429,11 @@ func TestKeywordsBesideARefDoNotCountInDraft7(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeOfDraftCountsUnderAnOpaqueKeyword(t *testing.T) {
+	for _, beside := range []string{`"maxLength":2`, `"items":{"$ref":"#/definitions/text"}`} {
+		checkChanges(t, shred.JSON, `{"$schema":"%s","definitions":{"text":{"type":"string"}},"not":{"$ref":"#/definitions/text",`+beside+`}}`, []change{
+			{beside, "https://json-schema.org/draft/2020-12/schema", "http://json-schema.org/draft-07/schema#", false, false},
+		})
+	}
+}

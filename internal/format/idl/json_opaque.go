@@ -70,6 +70,9 @@ func (w *jsonWalk) sameTargets(a, b *jsonSchema, met map[[2]*jsonSchema]bool) bo
 		if !w.spend(1 + len(a.children)) {
 			return false
 		}
+		if len(a.keywords) != len(b.keywords) { // the draft of one ignores those beside its $ref
+			return false
+		}
 		if a.ref != nil {
 			if !w.spend(countValues(a.ref.keywords)) || a.ref.never != b.ref.never || !reflect.DeepEqual(a.ref.keywords, b.ref.keywords) {
 				return false
