@@ -4,9 +4,10 @@
 
 **Cause.** The tombstones were under half of the rows, and nearly none of the bytes.
 
-**Fix.** Each new row counts for at least the bytes of an average clean one, which it may supersede. For rows of like size that changes nothing.
+**Fix.** Each new row counts for at least the bytes of an average clean one, which it may supersede.
+That alone failed a second test: 20 large updates of one key beside 800 tombstones left 7.8 times the live data. So a pass also begins once the new bytes and those that they may supersede are two thirds of all.
 
-**Cost.** Small new events after large old ones begin a pass up to twice as soon.
+**Cost.** Passes come about twice as often: the index cannot tell that case from plain updates.
 
 **Test.** `TestACompactedTopicShrinksWhenMostKeysAreDeleted`.
 

@@ -31,6 +31,8 @@ import (
 const (
 	// Dirty files wait for Policy.Wait unless they have eagerBytes.
 	eagerBytes = 32 << 20
+	// worstCaseWeight turns two thirds into the default dirty ratio.
+	worstCaseWeight = 0.75
 	// readerSlack is how long a broker may go on serving a row that has left the table.
 	readerSlack = topic.CompactedFreshness
 )
@@ -139,6 +141,8 @@ func (p Policy) isDue(clean, dirty []*index.Node) (due, pending bool) {
 	// A tombstone is small beside what it deletes, so a dirty row counts for at least an average clean one.
 	replacedBytes := float64(cleanBytes) * float64(min(dirtyRows, cleanRows)) / float64(max(cleanRows, 1))
 	share := max(float64(dirtyBytes), replacedBytes) / float64(dirtyBytes+cleanBytes)
+	// Both may be dead: some rows may be tombstones, and the bytes those of one key. At the default, a third must be live.
+	share = max(share, worstCaseWeight*(float64(dirtyBytes)+replacedBytes)/float64(dirtyBytes+cleanBytes))
 	share = max(share, float64(dirtyRows)/float64(dirtyRows+cleanRows))
 	if share < p.Config.DirtyRatio() {
 		return false, p.Config.MaxCompactionLag() != topic.Forever

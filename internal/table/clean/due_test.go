@@ -24,7 +24,10 @@ func TestACompactedTopicShrinksWhenMostKeysAreDeleted(t *testing.T) {
 	if !isDueAfterAnHour(fileOf(600, 10), clean) {
 		t.Error("no pass is due, though 600 of 1,000 keys may be deleted")
 	}
-	if isDueAfterAnHour(fileOf(400, 10), clean) || isDueAfterAnHour(fileOf(900, 20_000), clean) {
+	if !isDueAfterAnHour(fileOf(820, 22_000), clean) {
+		t.Error("no pass is due, though the new rows may be 800 tombstones and 20 large values of one key")
+	}
+	if isDueAfterAnHour(fileOf(400, 10), clean) || isDueAfterAnHour(fileOf(300, 20_000), clean) {
 		t.Error("a pass is due, though it cannot free half of the bytes")
 	}
 }
