@@ -11,6 +11,6 @@ Passes now come every 30 s, so that both steps fit in the two minutes that the m
 **Not built.** A trial merge in memory needs no word with the merger, but does the same work and throws it away, and the files would stay over the bound.
 
 **Cost.** A chain whose unmerged files pass an eighth of the limit and 6 MiB of one partition has its newest file, of up to 221 MiB, rewritten up to twice a minute. Other chains pay nothing.
-No two turns in a row are hurried, or trimming would get no file. The cost under load was not measured. While merges fail, a partition keeps too much.
+No two turns in a row are hurried, or trimming would get no file. One load left 1,486 MB in the bucket where it had left 719 (one run each). While merges fail, a partition keeps too much.
 
 **Tests.** `TestRetentionBytesDeletesNothingThatFitsOnceItIsMerged` runs a whole compactor, and `TestRetentionBytesWaitsForNoMergeAndNoLongLag` holds it to the upper bound.

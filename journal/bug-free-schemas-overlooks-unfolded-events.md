@@ -12,3 +12,5 @@ It also keeps a subject's erased Protobuf versions. Removing one made [a reused 
 **Cost.** The command takes as long as the tables lag, and fails while one cannot be folded or has a long `table.lag.ms`. Erased versions go only with their subject.
 
 **Tests.** `TestFreeingSchemasWaitsForEarlierEventsAndNoLaterOnes` and `TestAFreedVersionTellsThatAProtobufNumberWasDropped`.
+
+**Still open.** No fold notes the schemas that only keys name. They need a list of their own: a key that is a big-endian number looks like a frame, and would crowd out those of values. That was not built.
