@@ -37,13 +37,11 @@ func (m *migration) joinLanes(ctx context.Context) error {
 
 // firstUnjoined returns the band of the first lane's entry among some keys.
 func (m *migration) firstUnjoined(ctx context.Context, keys catalog.Range) (_ lane.Band, found bool, _ error) {
-	keys.Limit = 1
-	keys.KeysOnly = true
-	view, err := m.Cluster.Catalog().Read(ctx, catalog.Latest, keys)
-	if err != nil || len(view.Ranges[0]) == 0 {
+	key, err := lane.FirstOwnEntry(ctx, m.Cluster.Catalog(), catalog.Latest, keys)
+	if key == "" {
 		return 0, false, err
 	}
-	id, _, err := lane.ParseEntryKey(view.First(0).Key)
+	id, _, err := lane.ParseEntryKey(key)
 	return id.Band(), err == nil, err
 }
 

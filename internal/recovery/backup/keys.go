@@ -142,7 +142,7 @@ func within(ranges []catalog.Range, key string) bool {
 func check(item catalog.Item) error {
 	var err error
 	switch {
-	case item.Key == topic.GuardKey, isDrain(item.Key):
+	case item.Key == topic.GuardKey, isDrain(item.Key), lane.IsMovedKey(item.Key):
 		// It has no value.
 	case cluster.Keys.Contains(item.Key):
 		err = cluster.CheckValue(item)

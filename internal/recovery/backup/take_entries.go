@@ -90,9 +90,7 @@ func (im *Image) readOrders(ctx context.Context, cat catalog.Reader, at catalog.
 		return nil, err
 	}
 	// In the middle of an upgrade a catalog has both kinds.
-	probe := laneEntryKeys
-	probe.Limit = 1
-	view, err := cat.Read(ctx, at, probe)
+	ownEntry, err := lane.FirstOwnEntry(ctx, cat, at, laneEntryKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +118,7 @@ func (im *Image) readOrders(ctx context.Context, cat catalog.Reader, at catalog.
 		if im.Level >= firstWithClaims {
 			add(id, id.Band().After)
 		}
-		if len(view.Ranges[0]) > 0 {
+		if ownEntry != "" {
 			add(id, id.After)
 		}
 	}

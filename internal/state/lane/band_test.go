@@ -165,7 +165,9 @@ func TestAnUpgradeKeepsPositionsOffsetsAndProducers(t *testing.T) {
 	if _, err := r.catalog.Commit(ctx, rival); err == nil {
 		t.Error("the band was begun twice")
 	}
-	if left := must(r.catalog.Read(ctx, catalog.Latest, rigBand.LaneEntries())).Ranges[0]; len(left) > 0 || r.newest().Position != 31 {
+	left := must(r.catalog.Read(ctx, catalog.Latest, rigBand.LaneEntries())).Ranges[0]
+	left = slices.DeleteFunc(left, func(item catalog.Item) bool { return IsMovedKey(item.Key) })
+	if len(left) > 0 || r.newest().Position != 31 {
 		t.Errorf("%d entries of lanes are left, and the band is at %d", len(left), r.newest().Position)
 	}
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -20,9 +21,42 @@ func (id ID) entryKey(p Position) string { return fmt.Sprintf("%s%012x", id.entr
 
 // After returns the keys of the lane's own entries after position p. From level 4 there are none: see Band.After.
 func (id ID) After(p Position) catalog.Range {
-	r := catalog.Prefix(id.entryPrefix())
-	r.Start = id.entryKey(p + 1)
-	return r
+	return catalog.Range{Start: id.entryKey(p + 1), End: id.movedKey()}
+}
+
+// movedName sorts after every position.
+const movedName = "moved"
+
+// movedKey has no value. An upgrade leaves it in place of the lane's own entries. A broker of an earlier release
+// that slept through the upgrade fails to read it as an entry, where it would otherwise take the lane for empty.
+func (id ID) movedKey() string { return id.entryPrefix() + movedName }
+
+// IsMovedKey reports whether a key is what an upgrade has left in place of a lane's own entries.
+func IsMovedKey(key string) bool {
+	return strings.HasPrefix(key, EntryPrefix) && strings.HasSuffix(key, "/"+movedName)
+}
+
+// FirstOwnEntry returns the key of the first entry among some keys under EntryPrefix, or "" if there is none.
+func FirstOwnEntry(ctx context.Context, cat catalog.Reader, at catalog.Revision, keys catalog.Range) (string, error) {
+	const page = 500
+	keys.Limit = page
+	keys.KeysOnly = true
+	for {
+		view, err := cat.Read(ctx, at, keys)
+		if err != nil {
+			return "", err
+		}
+		items := view.Ranges[0]
+		for _, item := range items {
+			if !IsMovedKey(item.Key) {
+				return item.Key, nil
+			}
+		}
+		if len(items) < page {
+			return "", nil
+		}
+		keys.Start = items[page-1].Key + "\x00"
+	}
 }
 
 // LaneEntries returns the keys of the own entries of all the band's lanes.
@@ -87,9 +121,15 @@ func within(items []catalog.Item, keys catalog.Range) []catalog.Item {
 // Entries that a table lacks go into spills. No producers are read: lanes' Images are not used.
 func (l Log) StageUpgrade(ctx context.Context, band Band, lanes *[BandLanes]Staged, name string) (catalog.Txn, error) {
 	view, err := l.Catalog.Read(ctx, catalog.Latest, band.Checkpoints(), band.LaneEntries(), band.Newest())
-	txn := catalog.Txn{Then: []catalog.Op{catalog.Delete(band.LaneEntries())}}
-	if err != nil || len(view.Ranges[2]) > 0 {
-		return txn, err
+	if err != nil {
+		return catalog.Txn{}, err
+	}
+	var txn catalog.Txn
+	for _, id := range band.Lanes() {
+		txn.Then = append(txn.Then, catalog.Delete(id.After(0)), catalog.Put(id.movedKey(), nil))
+	}
+	if len(view.Ranges[2]) > 0 {
+		return txn, nil
 	}
 	txn.If = append(txn.If, catalog.Empty(band.After(0)))
 	u := &upload{object: Folder + name}
