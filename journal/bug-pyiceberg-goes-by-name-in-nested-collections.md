@@ -9,6 +9,9 @@
 **Fix.** No schema can give that client the right values as `price`. So at that depth it gets the complete column under the files' name, `price_double`, and no column whose name in the files would mislead.
 The commit puts those names in a table property, since a load does not read the layout.
 
+**Wrong guess:** that the old column is always spare. Independent testing found that after a change of unit no column has the name, so leaving the old one out hid its values, from Polars too.
+Such a struct now keeps its shown names and gets a required member that no file has. PyIceberg fails on that, and Polars reads all else rightly.
+
 **Not chosen.** Refusing the table would take all its other columns too. Moving no name at that depth would take it from every engine.
 
 **Cost.** Polars loads through PyIceberg, and so loses the name as well, though it was right.

@@ -66,5 +66,5 @@ Random histories, held against stock decoders in `live`, in `tables`, after each
 
 ## Still open
 
-- A stream that is running keeps the old column. Other reads of older files [were mended later](bug-names-and-files-of-two-moments.md).
+- A stream that is behind takes the files from before a backfill under today's names: see [what was tried](bug-names-and-files-of-two-moments.md).
 - A Protobuf enum's number that was folded before any version named it stays digits, and a renamed symbol keeps its old name in old rows. Mending those would rewrite a table for each new symbol.

@@ -22,13 +22,16 @@ func TestEnginesGetNamesAndFilesOfOneMomentOrAnError(t *testing.T) {
 	registry, err := sr.NewClient(sr.URLs(c.Info().Registry), sr.HTTPClient(&http.Client{Timeout: harness.Patience}))
 	harness.Must(t, err)
 	client, rows := c.Client(), int64(0)
-	commit := func(kind, price string) (snapshot string) {
-		id, err := registry.RegisterSchema(t.Context(), "orders-value", sr.Schema{Schema: strings.ReplaceAll(`{"type":"record","name":"R","fields":[
-			{"name":"price","type":"KIND"},{"name":"items","type":{"type":"map","values":{"type":"array","items":
-			{"type":"record","name":"I","fields":[{"name":"price","type":"KIND"}]}}}}]}`, "KIND", kind)}, -1, -1)
+	send := func(topic, fields, body string) {
+		id, err := registry.RegisterSchema(t.Context(), topic+"-value", sr.Schema{Schema: `{"type":"record","name":"R","fields":[` + fields + `]}`}, -1, -1)
 		harness.Must(t, err)
-		value := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(id)), price+"\x02\x02k\x02"+price+"\x00\x00"...)
-		harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: value}).FirstErr())
+		value := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(id)), body...)
+		harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: topic, Value: value}).FirstErr())
+	}
+	commit := func(kind, price string) (snapshot string) {
+		field := `{"name":"price","type":"` + kind + `"}`
+		send("orders", field+`,{"name":"items","type":{"type":"map","values":{"type":"array","items":
+			{"type":"record","name":"I","fields":[`+field+`]}}}}`, price+"\x02\x02k\x02"+price+"\x00\x00")
 		rows++
 		harness.Eventually(t, func() error {
 			table, err := c.Tables().Load(t.Context(), "tables.orders")
@@ -97,25 +100,25 @@ func TestEnginesGetNamesAndFilesOfOneMomentOrAnError(t *testing.T) {
 		right(python, "[map[items:map[k:[map[price_double:5.5]]]]]", "values", table, "items", "price > 5.2")
 	}
 
+	// No column has all of this field's values, so the files' name for the first would mislead.
+	c.CreateTopic("shops", 1)
+	for _, kind := range []string{`"int","logicalType":"time-millis"`, `"long","logicalType":"time-micros"`} {
+		send("shops", `{"name":"slots","type":{"type":"array","items":{"type":"array","items":
+			{"type":"record","name":"S","fields":[{"name":"opens","type":{"type":`+kind+`}}]}}}}`, "\x02\x02\x0a\x00\x00")
+	}
+	refused(python, "pyiceberg_cannot_read", "values", "live.shops", "slots", "true")
+
 	flink := startEngine(t, c, "Flink")
 	at := func(snapshot string) string {
 		return "committed.orders /*+ OPTIONS('snapshot-id' = '" + snapshot + "') */"
 	}
-	refused(flink, "Cannot find snapshot", "values", at(first), "price", "true")
+	refused(flink, "Cannot find schema", "values", at(first), "price", "true")
 	right(flink, "[map[price:5]]", "values", at(second), "price", "_kafka_offset = 0")
-	// This one is from during the backfill, unless that took only one commit.
-	oldest := spark.do("values", "tables.orders.snapshots", "string(snapshot_id) AS id", "true ORDER BY committed_at").Values[0]["id"]
-	if got, err := flink.try("values", at(fmt.Sprint(oldest)), "price", "_kafka_offset = 0"); err == nil && fmt.Sprint(got.Values) != "[map[price:5]]" {
-		t.Errorf("Flink finds %v in the oldest snapshot on offer", got.Values)
-	}
 
 	// Unless Flink has regard to case, it takes m.value.Value for m.value.
 	c.CreateTopic("twins", 1)
-	id, err := registry.RegisterSchema(t.Context(), "twins-value", sr.Schema{Schema: `{"type":"record","name":"R","fields":[{"name":"n","type":"int"},
-		{"name":"m","type":{"type":"map","values":{"type":"record","name":"A","fields":[{"name":"Value","type":"int"}]}}}]}`}, -1, -1)
-	harness.Must(t, err)
-	value := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(id)), "\x0a\x00"...)
-	harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "twins", Value: value}).FirstErr())
+	send("twins", `{"name":"n","type":"int"},
+		{"name":"m","type":{"type":"map","values":{"type":"record","name":"A","fields":[{"name":"Value","type":"int"}]}}}`, "\x0a\x00")
 	right(flink, "[map[n:5]]", "values", "live.twins", "n", "n > 1")
 
 	// Java's library cannot read this filter as it has written it, so a plan must not repeat it.

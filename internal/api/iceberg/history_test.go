@@ -3,7 +3,6 @@ package iceberg
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -18,7 +17,7 @@ func TestNoClientIsOfferedASnapshotThatItWouldReadUnderLaterNames(t *testing.T) 
 	for i := range int64(4) {
 		m.Snapshots = append(m.Snapshots, iceberg.Snapshot{ID: 11 + i, Sequence: 1 + i, TimeMs: 1000 + i, SchemaID: 3})
 	}
-	m.Properties.History = iceberg.History{WholeFrom: 3, AppendsFrom: 2}
+	m.Properties.History = iceberg.History{WholeFrom: 3}
 	stored := m.Encode()
 	expect := func(answer object, err error, want string) {
 		t.Helper()
@@ -30,10 +29,10 @@ func TestNoClientIsOfferedASnapshotThatItWouldReadUnderLaterNames(t *testing.T) 
 			switch {
 			case s.ID == guardID:
 				word = "guard"
-			case s.SchemaID == noSuchSchema:
-				word += "(no schema)"
 			case s.ListURL == noSuchList:
 				word += "(no list)"
+			case s.SchemaID == noSuchSchema:
+				word += "(no schema)"
 			}
 			words = append(words, word)
 		}
@@ -47,21 +46,8 @@ func TestNoClientIsOfferedASnapshotThatItWouldReadUnderLaterNames(t *testing.T) 
 	expect(answer, duckDB{1, 4, 4}.amend(answer, stored, nil, true), "1 2 3 4")
 	expect(answer, duckDB{1, 5, 2}.amend(answer, stored, nil, true), "guard 1(no list) 2(no list) 3 4")
 	expect(answer, duckDB{1, 5, 5}.amend(answer, stored, nil, true), "1 2 guard 3 4")
-
-	java := func(r *http.Request, want string) *loaded {
-		t.Helper()
-		l := &loaded{body: object{}}
-		_, err := l.limitJavasHistory(r, stored)
-		expect(l.body, err, want)
-		return l
-	}
-	const all, later = "1(no schema) 2(no schema) 3 4", "2(no schema) 3 4"
-	load, refresh := httptest.NewRequest("GET", "/?snapshots=all", nil), httptest.NewRequest("GET", "/", nil)
-	java(refresh, all)
-	refresh.AddCookie(java(load, later).cookies[0])
-	java(refresh, later)
-	load.Header.Set(oldAppendsHeader, "true")
-	java(load, all)
+	_, err := limitJavasTimeTravel(answer, stored)
+	expect(answer, err, "1(no schema) 2(no schema) 3 4")
 }
 
 func TestAClientGetsNoPlanOnceAColumnThatItHoldsHasLostItsName(t *testing.T) {

@@ -13,7 +13,8 @@ import (
 
 func isPyIceberg(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "PyIceberg/") }
 
-// useFileNames gives such members the names of the files, and leaves out those for which that would mislead.
+// useFileNames gives such members the names of the files, and leaves out the spare ones for which that would mislead.
+// If one that is not spare has no such name, a scan of its top-level column fails instead.
 // Every snapshot of m must be whole under the current schema, which becomes the only one.
 func useFileNames(m *iceberg.Metadata) error {
 	names := m.Properties.NestedFileNames()
@@ -24,7 +25,13 @@ func useFileNames(m *iceberg.Metadata) error {
 	if err != nil {
 		return err
 	}
-	schema.Columns = renamed(schema.Columns, names)
+	for i, c := range schema.Columns {
+		if markUnreadable(&schema.Columns[i], names, m.LastColumnID+1) {
+			m.LastColumnID++
+		} else {
+			schema.Columns[i].Children = renamed(c.Children, names)
+		}
+	}
 	m.Schemas = append(m.Schemas[:0], schema.JSON())
 	for i := range m.Snapshots {
 		m.Snapshots[i].SchemaID = schema.ID
@@ -32,16 +39,29 @@ func useFileNames(m *iceberg.Metadata) error {
 	return nil
 }
 
-// renamed also leaves out what cannot do without the columns that have the empty name.
+// markUnreadable looks under c for a member that has to keep its shown name, and reports whether there is one. Its struct
+// then gets a required member that no file has. PyIceberg fails on that. Polars, which goes by ids, takes it for null.
+func markUnreadable(c *column.Column, names map[int]string, unusedID int) bool {
+	for i, child := range c.Children {
+		if names[child.ID] == child.Name {
+			c.Children = append(c.Children, column.Column{ID: unusedID, Name: "_pyiceberg_cannot_read_this_record", Kind: column.Boolean, Required: true})
+			return true
+		}
+		if markUnreadable(&c.Children[i], names, unusedID) {
+			return true
+		}
+	}
+	return false
+}
+
+// renamed leaves out the columns that get the empty name.
 func renamed(columns []column.Column, names map[int]string) (kept []column.Column) {
 	for _, c := range columns {
 		if name, differs := names[c.ID]; differs {
 			c.Name = name
 		}
-		had := len(c.Children)
 		c.Children = renamed(c.Children, names)
-		isWhole := len(c.Children) == had || c.Kind == column.Struct && len(c.Children) > 0
-		if c.Name != "" && isWhole {
+		if c.Name != "" {
 			kept = append(kept, c)
 		}
 	}

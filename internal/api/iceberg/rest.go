@@ -261,7 +261,7 @@ func (h *handler) answerLoad(r *http.Request, t *topic.Topic, load loadFunc) (an
 		return l, duck.amend(answer, table.Metadata, settings, !isLive(r))
 	}
 	if java, uses := javaLibraryOf(r); uses {
-		metadata, err := l.limitJavasHistory(r, table.Metadata)
+		metadata, err := limitJavasTimeTravel(answer, table.Metadata)
 		if err != nil {
 			return nil, err
 		}

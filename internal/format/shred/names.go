@@ -124,8 +124,8 @@ func (l Layout) Shown(n Naming) ([]column.Column, []Absence) {
 }
 
 // NestedFileNames is for an engine that goes by the files' names within a list or map that lies directly in another.
-// It returns that name for each such column that is shown under a different one. The name is empty if it must not be
-// used, because it is that of a field whose values the column may lack.
+// It returns that name for each such column that is shown under a different one, unless it is the name of a field whose
+// values the column may lack. It then returns "" if the engine finds them all in another column, and else the shown name.
 func (l Layout) NestedFileNames(shown []column.Column) map[int]string {
 	var names map[int]string
 	var visit func(parent column.Column, stored []column.Column, nested bool)
@@ -134,21 +134,37 @@ func (l Layout) NestedFileNames(shown []column.Column) map[int]string {
 			if !nested && !c.Nested() {
 				continue
 			}
-			file := stored[slices.IndexFunc(stored, func(s column.Column) bool { return s.ID == c.ID })]
+			file := withID(stored, c.ID)
 			if nested && file.Name != c.Name {
 				if names == nil {
 					names = map[int]string{}
 				}
-				names[c.ID] = ""
-				if l.holdsClaim(c) && !l.isClaimed(parent.ID, file.Name) {
-					names[c.ID] = file.Name
-				}
+				names[c.ID] = l.nestedName(parent, stored, c)
 			}
 			visit(c, file.Children, nested || parent.Kind != column.Struct && c.Kind != column.Struct)
 		}
 	}
 	visit(column.Column{Kind: column.Struct, Children: shown}, l.Typed, false)
 	return names
+}
+
+// nestedName is NestedFileNames for one member of a shown struct, whose members in the files are given.
+func (l Layout) nestedName(parent column.Column, stored []column.Column, member column.Column) string {
+	isUsable := func(c column.Column) bool {
+		return l.holdsClaim(c) && !l.isClaimed(parent.ID, withID(stored, c.ID).Name)
+	}
+	name := withID(stored, member.ID).Name
+	switch {
+	case isUsable(member):
+		return name
+	case slices.ContainsFunc(parent.Children, func(c column.Column) bool { return c.Name == name && isUsable(c) }):
+		return ""
+	}
+	return member.Name
+}
+
+func withID(columns []column.Column, id int) column.Column {
+	return columns[slices.IndexFunc(columns, func(c column.Column) bool { return c.ID == id })]
 }
 
 func (l Layout) holdsClaim(shown column.Column) bool {

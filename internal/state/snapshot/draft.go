@@ -41,7 +41,6 @@ func (d *draft) apply(ctx context.Context, c Change, schemaID int) error {
 	}
 	d.next.Summary.Damaged = c.Damaged
 	d.next.Summary.Backfill = c.Backfill && c.removes()
-	d.next.Summary.LayoutsBehind = c.LayoutsBehind
 	NameRanges(&d.next, d.reader.Bucket, d.List, c.Ranges, d.uploads)
 	d.Holes = d.next.Summary.Holes
 	plan := planRewrite(d.manifests, c)

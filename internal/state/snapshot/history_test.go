@@ -18,13 +18,12 @@ func (x *table) commitUnder(layout shred.Layout, backfill iceberg.Backfill, chan
 
 func TestATableSaysFromWhereItsHistoryHasTheValuesOfItsNames(t *testing.T) {
 	for name, c := range map[string]struct {
-		refill, rewritten, late bool
-		want                    iceberg.History
+		refill, rewritten bool
+		want              iceberg.History
 	}{
-		"no file gains":                    {},
-		"a file with leftovers gains":      {rewritten: true, want: iceberg.History{WholeFrom: 3, AppendsFrom: 2}},
-		"a file of the old layout is late": {rewritten: true, late: true, want: iceberg.History{WholeFrom: 3, AppendsFrom: 3}},
-		"any file that is gone may gain":   {refill: true, want: iceberg.History{WholeFrom: 3, AppendsFrom: 2}},
+		"no file gains":                  {},
+		"a file with leftovers gains":    {rewritten: true, want: iceberg.History{WholeFrom: 3}},
+		"any file that is gone may gain": {refill: true, want: iceberg.History{WholeFrom: 3}},
 	} {
 		x := newTable(t)
 		expect := func(want iceberg.History) {
@@ -39,9 +38,6 @@ func TestATableSaysFromWhereItsHistoryHasTheValuesOfItsNames(t *testing.T) {
 			grown.Refills = []shred.Refill{{Version: 2}}
 		}
 		first, second := snapshot.Change{Add: x.files(1, 1, 10)}, snapshot.Change{Add: x.files(1, 1, 10)}
-		if c.late {
-			second.LayoutsBehind = 1
-		}
 
 		x.commitUnder(layoutOf(1), iceberg.Backfill{}, first)
 		x.commitUnder(grown, pending, second)

@@ -77,12 +77,9 @@ type Change struct {
 	Add    []iceberg.DataFile
 	Remove []iceberg.DataFile // only Object and Hour are read
 
-	Dropped int64 // rows of Remove that Add does not have
-	Damaged bool  // the files of Remove are lost or damaged, so nothing need keep them
-
-	// These are iceberg.Summary's.
-	Backfill      bool
-	LayoutsBehind int
+	Dropped  int64 // rows of Remove that Add does not have
+	Damaged  bool  // the files of Remove are lost or damaged, so nothing need keep them
+	Backfill bool  // some of them were waiting for one
 
 	// Ranges are the table's after the change, if it then has holes.
 	Ranges iceberg.Ranges
