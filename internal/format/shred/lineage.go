@@ -213,7 +213,8 @@ func avroNames(o occurrence) []string {
 	case o.parsed != nil && o.parsed.fullName != "": // a branch, whose short name others may share
 		return []string{"type " + o.parsed.fullName, fmt.Sprint("column ", o.stored.Column)}
 	case o.parsed != nil && o.parsed.declared.isField():
-		return o.parsed.declared.names
+		// Names in SQL have no case, so one that changes only in that needs no alias.
+		return append(slices.Clip(o.parsed.declared.names), "in SQL "+column.FoldCase(o.stored.Name))
 	}
 	return []string{o.stored.Name}
 }

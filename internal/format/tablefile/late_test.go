@@ -84,3 +84,9 @@ func TestARowWithAnUnknownFieldStillGainsOnceItsZeroHasChanged(t *testing.T) {
 	}
 	knownbug.Shows(t, verdict)
 }
+
+func TestAnAvroFieldWhoseNameChangesOnlyInCaseNeedsNoAlias(t *testing.T) {
+	const optional = `["null","int"],"default":null`
+	newNamedTable(t, avroField("userid", optional)).fold("\x01\x02\x0e").
+		register(avroField("userId", optional)).fold("\x02\x02\x10").backfill().want("userid", "int: 7 8")
+}
