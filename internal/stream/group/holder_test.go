@@ -45,6 +45,7 @@ func (w *world) shareOut(b *broker, shares ...[]int32) []membership.Caller {
 func TestAMemberCannotCommitForAnothersPartition(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
+		b.onlyIfHeld = true
 		members := w.shareOut(b, []int32{1, 2}, []int32{0, 2})
 		late, owner := members[0], members[1]
 		w.commit(b, owner, 80)
@@ -83,6 +84,7 @@ func TestAMemberThatARefusalWouldStopCannotCommitForAnothersPartition(t *testing
 func TestAMemberOfAnIncrementalGroupCommitsForAPartitionUntilAnotherHasIt(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
+		b.onlyIfHeld = true
 		conn := b.connect()
 		callers, held := map[string]membership.Caller{}, map[string]membership.Partitions{}
 		beat := func(id string) {

@@ -54,11 +54,17 @@ func TestWhichCommitsWaitForTheirNotes(t *testing.T) {
 }
 
 func TestEveryCommitOfKafkaJSAndKafkaGoIsInTheBucket(t *testing.T) {
-	step := commitWithoutTheBucket(t, Commit{InTurn: true}, 0, 5, 6)
-	lateSeek := commitWithoutTheBucket(t, seekOfKafkaJS, 2, 100, 10)
 	var verdict error
-	if step == nil || lateSeek == nil {
+	if commitWithoutTheBucket(t, Commit{InTurn: true}, 0, 5, 6) == nil {
 		verdict = errors.New("a commit is confirmed that only the catalog has")
+	}
+	knownbug.Shows(t, verdict)
+}
+
+func TestEverySeekThatKafkaJSHasConfirmedIsInTheBucket(t *testing.T) {
+	var verdict error
+	if commitWithoutTheBucket(t, seekOfKafkaJS, 2, 100, 10) == nil {
+		verdict = errors.New("a seek is confirmed that only the catalog has")
 	}
 	knownbug.Shows(t, verdict)
 }

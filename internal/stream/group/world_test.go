@@ -42,6 +42,8 @@ type broker struct {
 	*Coordinator
 	link *catalog.Faulty
 	kill func()
+
+	onlyIfHeld bool // its clients are librdkafka, which is refused for a lost partition
 }
 
 // A sight is how a broker learns of other brokers and of topics.
@@ -119,7 +121,7 @@ func (w *world) start(sight sight) *broker {
 		cfg.Router = route.New(routing)
 		_ = cfg.Router.Sync(ctx)
 	}
-	b := &broker{New(cfg), link, func() { link.CutOff(true); stop(); running.Wait(); link.Close() }}
+	b := &broker{Coordinator: New(cfg), link: link, kill: func() { link.CutOff(true); stop(); running.Wait(); link.Close() }}
 	running.Go(func() { b.Run(ctx) })
 	w.Cleanup(b.kill)
 	w.brokers = append(w.brokers, b)
@@ -147,7 +149,7 @@ func (w *world) tryOver(b *broker, conn Connection, who membership.Caller, at in
 
 // Commit does all that a connection does for a commit.
 func (b *broker) Commit(ctx context.Context, name string, conn Connection, who membership.Caller, offsets []Offset) ([]error, error) {
-	return b.carryOut(ctx, name, Commit{Caller: who, Offsets: offsets, Connection: conn, Arrived: time.Now(), OnlyIfHeld: true})
+	return b.carryOut(ctx, name, Commit{Caller: who, Offsets: offsets, Connection: conn, Arrived: time.Now(), OnlyIfHeld: b.onlyIfHeld})
 }
 
 // connect returns a connection that is opened now.
