@@ -42,3 +42,18 @@ func TestADenialStopsCreationOnFirstUse(t *testing.T) {
 	s.add(bobs(access.Deny, access.Create, access.Cluster), bobs(access.Allow, access.Create, access.Topic("own")))
 	expect(t, "a topic with a grant of its own", use("own"), 0)
 }
+
+func TestADenialOnItsTopicEndsACreationThatIsUnderWay(t *testing.T) {
+	for _, clusterFirst := range []bool{false, true} {
+		s, _ := newTrusting(t)
+		session := must(s.users.Login(t.Context(), "bob", "pencil", "127.0.0.1:1"))
+		who := &caller{warrant: must(session.Warrant())}
+		expect(t, "with no denial", who.toCreate("new"), nil)
+		if clusterFirst {
+			s.deny(access.Cluster)
+			expect(t, "with one on the cluster", who.warrant.Check(), nil)
+		}
+		s.deny(access.Topic("new"))
+		expect(t, "with one on the topic", errorCode(who.warrant.Check()), kerr.TopicAuthorizationFailed.Code)
+	}
+}
