@@ -68,9 +68,10 @@ func (r *Recorder) markDeletions(ctx context.Context, d *draft) error {
 }
 
 func (r *Recorder) putDeletionMark(ctx context.Context, id topic.ID) error {
-	name := func() string {
-		return path.Join(path.Dir(index.FileName(id, "")), r.cfg.Cluster.NewName()+deletionSuffix)
+	names := make([]string, imageNames)
+	for i := range names {
+		names[i] = path.Join(path.Dir(index.FileName(id, "")), r.cfg.Cluster.NewName()+deletionSuffix)
 	}
-	_, err := objstore.PutAny(ctx, r.cfg.Store, []string{name(), name()}, nil)
+	_, err := objstore.PutAny(ctx, r.cfg.Store, names, nil)
 	return err
 }

@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/access"
@@ -42,6 +40,8 @@ const (
 	// An Image can be stored under imageNames, so no one part of the store can hold it up. All but the first have copyTag.
 	imageNames = 8
 	copyTag    = "_"
+	// secondCopyPatience is how long an Image of keys waits for its second copy, once it has one.
+	secondCopyPatience = time.Second
 
 	backupKind, transcriptKind, entriesKind = "backup", "transcript", "entries"
 
@@ -102,16 +102,37 @@ func putLeased(ctx context.Context, c *cluster.Cluster, store objstore.Store, im
 	if im.OnlyEntries || im.changesDefinitions() {
 		copies = 2
 	}
-	puts, ctx := errgroup.WithContext(objstore.Foreground(ctx))
+	ctx, cancel := context.WithCancel(objstore.Foreground(ctx))
+	defer cancel()
+	outcomes := make(chan error, copies)
 	for names := range slices.Chunk(im.newNames(), imageNames/copies) {
-		puts.Go(func() error {
-			return c.Leased(ctx, func(ctx context.Context) error {
+		go func() {
+			outcomes <- c.Leased(ctx, func(ctx context.Context) error {
 				_, err := objstore.PutAny(ctx, store, names, data)
 				return err
 			})
-		})
+		}()
 	}
-	return copies * len(data), puts.Wait()
+
+	var failure error
+	for range copies {
+		err := <-outcomes
+		failure = cmp.Or(failure, err)
+		if err == nil {
+			size += len(data)
+		}
+		switch {
+		case err != nil && (im.OnlyEntries || isFatal(err)):
+			cancel()
+		case err == nil && !im.OnlyEntries:
+			// Clients wait for this one, and all the other copy's names may be on a store node that is down.
+			time.AfterFunc(secondCopyPatience, cancel)
+		}
+	}
+	if size > 0 && !im.OnlyEntries && !isFatal(failure) {
+		return size, nil
+	}
+	return size, failure
 }
 
 // changesDefinitions reports whether an Image of the transcript is the first to have some change to topics, schemas, users or quotas.

@@ -24,7 +24,7 @@ const (
 	maxNoteBytes   = 4 << 20
 	noteTimeout    = 5 * time.Second
 	// An object can be stored under noteNames, so no one part of the store can hold it up.
-	noteNames = 4
+	noteNames = 8
 )
 
 // A NoteWriter stores the Notes of one broker's groups, many in an object. It drops
