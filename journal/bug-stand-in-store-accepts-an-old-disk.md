@@ -21,3 +21,5 @@ Only the last was built.
 **Still open** if the file goes back with the folder. A lone node then reads just what it would have before the PUT, and that must start. Several nodes could witness for each other, at a round trip for each PUT; that was not built.
 
 **Tests.** `TestNodeRefusesAnOlderCopyOfItsOwnDisk`, and `TestNodeRefusesAnOlderCopyOfItsWholeVolume`, which is expected to fail.
+
+Independent testing of the fix found one more case: a copy that an earlier release wrote has no tallies, and passes. A folder that was only rolled back to that release looks the same, and must be served. `TestNodeRefusesACopyOfItsDiskThatAnEarlierReleaseWrote` shows it.

@@ -14,7 +14,8 @@ import (
 )
 
 // startOnOlderCopy puts back a folder that has the node's, and returns an error if the node then denies an object.
-func startOnOlderCopy(t *testing.T, folderOf func(dir string) string) error {
+// The copy lacks the files that the patterns match.
+func startOnOlderCopy(t *testing.T, folderOf func(dir string) string, patterns ...string) error {
 	store := s3test.Start(t, 1)
 	cfg, old := store.Nodes[0].Config, filepath.Join(t.TempDir(), "old")
 	cfg.Registerer = nil
@@ -37,6 +38,12 @@ func startOnOlderCopy(t *testing.T, folderOf func(dir string) string) error {
 
 	first := answer("PUT", "first", "data")
 	err := os.CopyFS(old, os.DirFS(folder))
+	for _, pattern := range patterns {
+		files, _ := filepath.Glob(filepath.Join(old, pattern))
+		for _, file := range files {
+			err = errors.Join(err, os.Remove(file))
+		}
+	}
 	put, got := answer("PUT", "key", "data"), answer("GET", "key", "")
 	if err = errors.Join(err, os.RemoveAll(folder), os.Rename(old, folder)); err != nil || first != 200 || put != 200 || got != 200 {
 		t.Fatal(first, put, got, err)
@@ -56,4 +63,9 @@ func TestNodeRefusesAnOlderCopyOfItsOwnDisk(t *testing.T) {
 // All that the node can read is then as it was before the PUT.
 func TestNodeRefusesAnOlderCopyOfItsWholeVolume(t *testing.T) {
 	knownbug.Shows(t, startOnOlderCopy(t, filepath.Dir))
+}
+
+// Such a copy has no tallies, like a folder that was rolled back to the earlier release and has lost nothing.
+func TestNodeRefusesACopyOfItsDiskThatAnEarlierReleaseWrote(t *testing.T) {
+	knownbug.Shows(t, startOnOlderCopy(t, filepath.Clean, "*/*puts-*", "*/*/*puts-*"))
 }
