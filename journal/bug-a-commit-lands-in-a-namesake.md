@@ -13,4 +13,13 @@ A classic client may never notice the change, so its next heartbeat or commit be
 
 **Cost.** A stored field, a read of the topics in each rebalance, and that one more rebalance. A classic Java consumer's `commitSync` throws `RebalanceInProgressException` when its topic is made again.
 
+**A regression.** Independent testing of this fix found a healthy Java KIP-848 member whose every commit failed. It had joined before its topic was made,
+and went on naming partitions that it had passed to a second member. Its frontier never moves, so those passed for a namesake's.
+Now such a member is refused only while it holds a deleted topic and nothing of the new one, which ends when it lets go.
+After that, an old offset that its application keeps is taken, as for any lost partition. Test: `TestAnIncrementalMemberThatIsOlderThanItsTopicCommitsAllThatItHasRead`.
+
 **What is left.** A client that keeps its old position in memory reads the new topic from there, and no commit is involved. A consumer outside a group has no frontier.
+
+The same testing found that a cooperative librdkafka member keeps its partition, and so its old offset, through the rebalance. Its next commit is taken.
+No fix was tried: holding its frontier back until it lets go would refuse for good a member that never does.
+It is a known issue, shown by `TestACooperativeMemberCommitsNoOldOffsetForANamesake`.

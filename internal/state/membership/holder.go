@@ -128,11 +128,23 @@ func (s *seat) isOlderThan(t *topic.Topic) bool {
 	return s.Frontier != 0 && t.Spans[0].First >= s.Frontier
 }
 
+func (s *seat) holdsDeleted(topics *topic.Set) bool {
+	for _, held := range [...]Partitions{s.Assigned, s.Revoking} {
+		for id := range held {
+			if topics.ByID(id) == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // CheckNamesake refuses a member's commit for a partition of t, if that can only be for a deleted topic of that name.
 // It is so if the member subscribes to the name, and has not been given the partition since t was made.
+// An incremental member's Frontier never moves, so it must also still hold a deleted topic, and nothing of t.
 //
 // Before it lets partitions go, Java's classic consumer repeats a commit for an unknown topic, and its other one a commit in a stale epoch.
-func (r *Roster) CheckNamesake(memberID string, t *topic.Topic, index int32) error {
+func (r *Roster) CheckNamesake(memberID string, topics *topic.Set, t *topic.Topic) error {
 	s := r.seats[memberID]
 	if s == nil || !s.isOlderThan(t) {
 		return nil
@@ -143,8 +155,8 @@ func (r *Roster) CheckNamesake(memberID string, t *topic.Topic, index int32) err
 		}
 		return nil
 	}
-	held := s.Assigned.Has(t.ID, index) || s.Revoking.Has(t.ID, index)
-	if !held && (has(s.Topics, t.Name) || s.Pattern != "") {
+	held := len(s.Assigned[t.ID])+len(s.Revoking[t.ID]) > 0
+	if !held && (has(s.Topics, t.Name) || s.Pattern != "") && s.holdsDeleted(topics) {
 		return kerr.UnknownTopicOrPartition
 	}
 	return nil

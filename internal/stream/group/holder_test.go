@@ -169,6 +169,63 @@ func TestAnIncrementalMemberCommitsForATopicThatWasMadeAgainOnlyOnceItIsGivenTha
 	})
 }
 
+func TestAnIncrementalMemberThatIsOlderThanItsTopicCommitsAllThatItHasRead(t *testing.T) {
+	for _, partitions := range []int32{1, 4} { // of one, a member is left with none
+		simulate(t, func(w *world) {
+			b := w.start(sighted)
+			conn, replies := b.connect(), map[string]membership.HeartbeatResponse{}
+			caller := func(id string) membership.Caller {
+				return membership.Caller{MemberID: id, Generation: replies[id].Epoch}
+			}
+			beat := func(ids ...string) {
+				for _, id := range ids {
+					req := membership.HeartbeatRequest{Caller: caller(id), RebalanceTimeout: time.Minute, Topics: []string{"late"}, Owned: membership.Partitions{}, Retell: true}
+					maps.Copy(req.Owned, replies[id].Assigned)
+					replies[id] = must(b.ConsumerHeartbeat(w.Context(), "g", conn, req))
+					time.Sleep(2 * time.Second)
+				}
+			}
+			beat("a")
+			must(w.topics.Create(w.Context(), topic.Spec{Name: "late", Partitions: partitions}))
+			beat("a", "a", "a", "b", "a", "a", "b", "a", "b")
+			late := w.topics.Current().ByName("late").ID
+			if first, second := len(replies["a"].Assigned[late]), len(replies["b"].Assigned[late]); first+second != int(partitions) || first > second+1 {
+				w.Fatalf("the members hold %d and %d partitions of %d", first, second, partitions)
+			}
+
+			var offsets []Offset
+			for index := range partitions {
+				offsets = append(offsets, Offset{Partition{"late", index}, groupstore.Offset{At: 10}})
+			}
+			for _, id := range []string{"a", "b"} {
+				w.expectOutcome(errors.Join(must(b.Commit(w.Context(), "g", conn, caller(id), offsets))...), nil)
+			}
+		})
+	}
+}
+
+func TestACooperativeMemberCommitsNoOldOffsetForANamesake(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		member := w.shareOut(b, []int32{0})[0]
+		w.remake("t")
+		w.expectOutcome(w.try(b, member, 100), kerr.RebalanceInProgress)
+
+		join := joinAs(member.MemberID)
+		join.ProtocolType = "consumer"
+		owned := []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: "t", Partitions: []int32{0}}}
+		join.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{Version: 1, Topics: []string{"t"}, OwnedPartitions: owned}).AppendTo(nil)
+		member.Generation = b.Join(w.Context(), "g", join).Generation
+		share := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: "t", Partitions: []int32{0}}}}
+		w.expectOutcome(b.Sync(w.Context(), "g", membership.Sync{Caller: member, Assignments: map[string][]byte{member.MemberID: share.AppendTo(nil)}}).Err, nil)
+		if w.try(b, member, 100) == nil && must(b.Fetch(w.Context(), "g", []Partition{t0}))[0].At == 100 {
+			verdict = errors.New("the group has offset 100 for the new, empty topic")
+		}
+	})
+	knownbug.Shows(t, verdict)
+}
+
 // librdkafka says what it holds only when that changes, and it never took a topic that it could not look up.
 func TestAMemberThatNeverTookADeletedTopicGetsItsNamesake(t *testing.T) {
 	for _, took := range []bool{false, true} {

@@ -139,7 +139,7 @@ func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek b
 			errs[i] = kerr.UnknownTopicOrPartition
 			continue
 		}
-		errs[i] = g.Roster.CheckNamesake(commit.MemberID, g.topics.ByID(p.Topic), p.Index)
+		errs[i] = g.Roster.CheckNamesake(commit.MemberID, g.topics, g.topics.ByID(p.Topic))
 		if errs[i] != nil {
 			continue
 		}
