@@ -112,3 +112,31 @@ func (s *Shredder) keepIfRounded(f *field, values int) {
 		}
 	}
 }
+
+// factor returns the Factor for numbers in the unit of a time that is so encoded.
+func (w wire) factor() int64 {
+	switch w {
+	case wireMillis:
+		return microsPerMilli
+	case wireNanos:
+		return fromNanos
+	}
+	return 1
+}
+
+// doubtedUnits returns the columns that have plain numbers as times of one unit, though some version has another.
+// That may be a correction or a real change, so those numbers have two readings. l's Fills must not be packed.
+func (l Layout) doubtedUnits() map[int]bool {
+	doubted := map[int]bool{}
+	for _, f := range l.Fills {
+		if f.Factor == 0 {
+			continue
+		}
+		for _, p := range l.Plans {
+			if own := fieldOf(p.Root, f.Column); own != nil && formOf(own.value()) != formNull && own.value().Wire.factor() != f.Factor {
+				doubted[f.Column] = true
+			}
+		}
+	}
+	return doubted
+}

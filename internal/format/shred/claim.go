@@ -452,16 +452,11 @@ func childrenOf(columns *[]column.Column, id int) *[]column.Column {
 	return nil
 }
 
-// factorOf returns the Factor that reads g's plain numbers as its newest version with a time would.
+// factorOf returns the Factor that reads g's plain numbers as its first version with a time would. See doubtedUnits for the later ones.
 func (c *claimer) factorOf(g *group) int64 {
-	for _, s := range slices.Backward(g.sources) {
-		switch leaf := c.sortOf(s.field, c.tree.Node(s.field.Column)).leaf(); {
-		case leaf.wire == wireMillis:
-			return microsPerMilli
-		case leaf.wire == wireNanos:
-			return fromNanos
-		case isTime(leaf.Kind) && leaf.form != formNull:
-			return 1
+	for _, s := range g.sources {
+		if leaf := c.sortOf(s.field, c.tree.Node(s.field.Column)).leaf(); isTime(leaf.Kind) && leaf.form != formNull {
+			return leaf.wire.factor()
 		}
 	}
 	return 1

@@ -166,6 +166,7 @@ type fill struct {
 	declared *field   // for a default
 	source   *field   // for a Cast
 	records  []*Field // of its plan
+	doubted  bool     // see doubtedUnits
 }
 
 // A completion is all the fills of one plan.
@@ -179,6 +180,7 @@ type completion struct {
 func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	completions := make([]completion, len(l.Plans))
 	known := make([]origins, len(l.Plans))
+	doubted := l.doubtedUnits()
 	lifts := map[int][]*fill{} // by plan; they come last, since any other may complete their branch
 	for i := range l.Fills {
 		f := &fill{Fill: &l.Fills[i], to: typedNode(s.tree, l.Fills[i].Column), from: typedNode(s.tree, l.Fills[i].From)}
@@ -201,6 +203,7 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 				}
 			case f.from != nil && f.Cast:
 				cast := *f
+				cast.doubted = f.Factor != 0 && doubted[f.Column]
 				cast.source = findIn(f.from, roots[p:p+1], roots)
 				if cast.source != nil && f.castsSoundly() && known[p].admitCast(f.to, f.from) {
 					completions[p].add(&cast)
@@ -337,6 +340,9 @@ func (s *Shredder) complete(c completion) {
 			heldAll := s.copyCells(&s.vectors[f.to.Lo], &s.vectors[f.from.Lo], f.Factor)
 			if !heldAll && f.Cast {
 				s.noteLack(f.source.path, "out of the range of its latest type")
+			}
+			if v := &s.vectors[f.to.Lo]; f.doubted && v.Values() > lastRow(v).Value {
+				s.noteLack(f.source.path, "it has no unit, and other versions give it different ones")
 			}
 		}
 	}

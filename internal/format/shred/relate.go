@@ -130,6 +130,9 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 	}
 	r.noteGains(old, slices.Concat(changed, echoed))
 	r.layout.Fills = joinFills(r.layout.Fills, r.added)
+	if !maps.Equal(r.layout.doubtedUnits(), old.doubtedUnits()) {
+		r.layout.reread(l.Version)
+	}
 	r.layout.Related = len(l.Plans)
 	return r.layout, nil
 }

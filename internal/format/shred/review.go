@@ -30,7 +30,7 @@ func (l Layout) Reviewed(version int) Layout {
 		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: slices.Min(missed) - 1})
 		l.addGain(version, missed)
 	}
-	if l.mayHideInexactCells() {
+	if plain, _ := l.unpacked(); l.mayHideInexactCells() || len(plain.doubtedUnits()) > 0 {
 		l.reread(version)
 	}
 	return l

@@ -32,17 +32,15 @@ func TestAnIntegerThatALaterTypeRoundsIsInExtra(t *testing.T) {
 		register(protobufVersion("double id = 1;")).backfill().wantExtras(1)
 }
 
-func TestALongThatBecomesATimeIsInTheLatestUnit(t *testing.T) {
+func TestALongThatBecomesATimeIsInItsFirstUnitOrHasAnError(t *testing.T) {
 	in := func(unit string) shred.Schema {
 		return avroField("at", `{"type":"long","logicalType":"timestamp-`+unit+`"}`)
 	}
 	newNamedTable(t, avroField("at", `"long"`)).fold(firstVersionsLong(1.7e18), firstVersionsLong(86400e9+1)).
 		register(in("nanos")).backfill().want("at", "timestamptz: 1.7e+15 8.64e+10").wantExtras(1)
 	newNamedTable(t, avroField("at", `"long"`)).fold(firstVersionsLong(1.7e12)).
-		register(in("micros")).fold("\x02\x02").backfill().
-		register(in("millis")).fold("\x03\x02").want("at", "away").
-		backfill().want("at", "timestamptz: 1.7e+15 1 1000").
-		register(in("nanos")).backfill().want("at", "timestamptz: 1.7e+09 1 1000")
+		register(in("millis")).fold("\x02\x02").backfill().want("at", "timestamptz: 1.7e+15 1000").
+		register(in("micros")).fold("\x03\x02").backfill().want("at", "timestamptz: 1.7e+15! 1000 1")
 }
 
 func TestAValueThatItsSchemaAllowsHasNoErrorInAGuessedColumn(t *testing.T) {
