@@ -12,8 +12,8 @@ That is true of the bytes, but not of the packets. A client that is merely idle 
 
 | Request | Is refused |
 |---|---|
-| A change of a topic; of users or ACLs; of quotas | If that topic, or any of those, has changed since the cut began |
-| DeleteRecords to the end; the registry's `DELETE` and `PUT` | Always |
+| A change of a topic; of quotas | If that topic, or any quota, has changed since the cut began |
+| A change of users or ACLs, or of a topic that its user may not describe; DeleteRecords to the end; the registry's `DELETE` and `PUT` | Always |
 | A commit from outside a group, OffsetDelete, DeleteGroups | If another connection has changed that offset or group since the cut began |
 | A Produce by name | If its topic was made again since then |
 
@@ -27,6 +27,10 @@ A proxy answers keepalives itself. Behind one, a request that would undo somethi
 
 **Tried, and undone.** At first Java and franz-go were doubted over any connection that was a second old. That failed `TestAdminClientsOfAnyKindMayTakeTurnsAtAnOffset`, and would fail the background commits of two consumers that share a partition.
 And at first every change was refused after a cut. Independent testing of the fix saw librdkafka's CreateTopics fail ten seconds after one had healed.
+
+**Two regressions of that narrowing.** Independent testing held back a CreateAcls, deleted that ACL over another connection, and saw the grant land when the cut healed. A deletion without a match writes nothing, so nothing seemed to have changed.
+Changes of users and ACLs are always refused again. A change of settings or quotas is written even if it alters nothing.
+And a user with AlterConfigs but no Describe was never refused, lest the refusal tell of the topic. To refuse always tells as little. Test: `TestAHeldBackChangeIsRefusedWhereALaterOneCannotBeSeen`.
 
 **Tests.** `TestNoRequestThatTheNetworkHeldBackUndoesANewerOne` drops real packets, and lets TCP deliver them. Also `TestARequestKnowsThatItsClientWasCutOff`, and the three of `conn_remade_test.go`.
 

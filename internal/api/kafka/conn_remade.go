@@ -88,14 +88,14 @@ func (c *conn) mayFeedOlderTopic(r *request) bool {
 	return false
 }
 
-// mayUndo reports whether what a request would change has changed since it may have been sent.
+// mayUndo reports whether what a request would change may have changed since it may have been sent.
 func (s *Server) mayUndo(ctx context.Context, who *caller, req kmsg.Request, sent time.Time) bool {
 	names := topicsHarmedBy(req)
 	switch req := req.(type) {
 	case *kmsg.AlterClientQuotasRequest:
 		return s.cfg.Quotas.ChangedSince(ctx, sent)
 	case *kmsg.CreateACLsRequest, *kmsg.DeleteACLsRequest, *kmsg.AlterUserSCRAMCredentialsRequest:
-		return s.cfg.Users.ChangedSince(ctx, sent)
+		return s.cfg.Users.Secured() // a later deletion that had no match leaves no trace
 	case *kmsg.CreateTopicsRequest:
 		for _, t := range req.Topics {
 			names = append(names, t.Topic)
@@ -113,7 +113,8 @@ func (s *Server) mayUndo(ctx context.Context, who *caller, req kmsg.Request, sen
 		}
 	}
 	changed := func(name string) bool {
-		return s.cfg.Topics.ChangedSince(name, sent) && who.onTopic(access.Describe, name) == nil
+		// Who may not describe a topic is refused either way, and so learns nothing of it.
+		return who.onTopic(access.Describe, name) != nil || s.cfg.Topics.ChangedSince(name, sent)
 	}
 	return s.cfg.Topics.Sync(ctx) != nil || slices.ContainsFunc(names, changed)
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
@@ -95,4 +97,30 @@ func TestNoRequestThatAProxyHeldBackUndoesALaterCommitIfItsClientWouldReconnect(
 	expect(t, "the offset", f.offsetOf("g"), 5)
 	expect(t, "that of the deleted group", f.offsetOf("gone"), -1)
 	expect(t, "a commit over a new connection", resetOver(f.dialWith("kgo", "1.22.5"), "g", 2), 0)
+}
+
+func TestAHeldBackChangeIsRefusedWhereALaterOneCannotBeSeen(t *testing.T) {
+	s, ctx := newSecured(t), t.Context()
+	for _, name := range []string{"hidden", "absent"} {
+		s.add(bobs(access.Allow, access.AlterConfigs, access.Topic(name)))
+	}
+	bob := &caller{rights: must(must(s.users.Login(ctx, "bob", "pencil", "127.0.0.1:1")).Rights())}
+	expect(t, "reading the topics", s.cfg.Topics.Sync(ctx), nil)
+	sent := time.Now()
+	must(s.cfg.Topics.Create(ctx, topic.Spec{Name: "hidden", Partitions: 1}))
+	// It has no match, so it writes nothing.
+	must(s.users.DeleteACLs(ctx, access.Filter{Permission: access.Allow, Operation: access.Create, Kind: access.Cluster.Kind, Pattern: access.AnyPattern}))
+
+	for _, req := range []kmsg.Request{&kmsg.CreateACLsRequest{}, &kmsg.DeleteACLsRequest{}, &kmsg.AlterUserSCRAMCredentialsRequest{}} {
+		if !s.mayUndo(ctx, bob, req, sent) {
+			t.Errorf("%T is let through", req)
+		}
+	}
+	// Bob may describe only "t", and must not learn which of the others there is.
+	for name, want := range map[string]bool{"hidden": true, "absent": true, "t": false} {
+		req := &kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: name}}}
+		if got := s.mayUndo(ctx, bob, req, sent); got != want {
+			t.Errorf("a change of %q is refused: %v", name, got)
+		}
+	}
 }

@@ -259,8 +259,3 @@ func (r *Registry) change(ctx context.Context, plan func(*draft) error) error {
 		}
 	}
 }
-
-// ChangedSince reports whether any users or ACLs may have changed since a moment.
-func (r *Registry) ChangedSince(ctx context.Context, moment time.Time) bool {
-	return r != nil && r.mirror.ChangedSince(ctx, moment)
-}
