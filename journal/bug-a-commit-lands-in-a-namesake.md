@@ -17,6 +17,7 @@ A classic client may never notice the change, so its next heartbeat or commit be
 and went on naming partitions that it had passed to a second member. Its frontier never moves, so those passed for a namesake's.
 Now such a member is refused only while it holds a deleted topic and nothing of the new one, which ends when it lets go.
 After that, an old offset that its application keeps is taken, as for any lost partition. Test: `TestAnIncrementalMemberThatIsOlderThanItsTopicCommitsAllThatItHasRead`.
+That cost is a known issue, shown by `TestAnIncrementalMemberThatHasLetGoCommitsNoOldOffsetForANamesake`.
 
 **What is left.** A client that keeps its old position in memory reads the new topic from there, and no commit is involved. A consumer outside a group has no frontier.
 

@@ -272,3 +272,46 @@ func TestAStaticMemberThatRestartsBetweenTwoCooperativeRoundsBeginsTheSecond(t *
 		})
 	}
 }
+
+func TestAStandbyThatCommitsAllThatItHasReadIsNotRefused(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		b.onlyIfHeld = true
+		members := w.shareOut(b, nil, []int32{0})
+		standby, owner := members[0], members[1]
+		w.commit(b, owner, 80)
+		// This one would not even move the offset.
+		if verdict = w.try(b, standby, 80); verdict != nil {
+			w.expectOutcome(verdict, kerr.RebalanceInProgress)
+		}
+	})
+	knownbug.Shows(t, verdict)
+}
+
+func TestAnIncrementalMemberThatHasLetGoCommitsNoOldOffsetForANamesake(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		conn, member := b.connect(), membership.Caller{MemberID: "a"}
+		reply := must(b.ConsumerHeartbeat(w.Context(), "g", conn, membership.HeartbeatRequest{Caller: member, RebalanceTimeout: time.Minute, Topics: []string{"t"}}))
+		member.Generation = reply.Epoch
+		old := w.topics.Current().ByName("t").ID
+		w.remake("t")
+		w.expectOutcome(w.try(b, member, 100), kerr.UnknownTopicOrPartition)
+
+		for range 3 {
+			owned := membership.Partitions{}
+			maps.Copy(owned, reply.Assigned)
+			reply = must(b.ConsumerHeartbeat(w.Context(), "g", conn, membership.HeartbeatRequest{Caller: member, RebalanceTimeout: -1, Owned: owned, Retell: true}))
+			member.Generation = reply.Epoch
+		}
+		if len(reply.Assigned[old]) > 0 {
+			w.Fatalf("it still holds the deleted topic: %v", reply.Assigned)
+		}
+		if w.try(b, member, 100) == nil && must(b.Fetch(w.Context(), "g", []Partition{t0}))[0].At == 100 {
+			verdict = errors.New("the group has offset 100 for the new, empty topic")
+		}
+	})
+	knownbug.Shows(t, verdict)
+}
