@@ -23,6 +23,6 @@ Since it can take long, it follows leaders and retention, and ends by checking t
 **Cost.** This reverses [an earlier choice](bug-migration-guide-leaves-events-behind.md): the run that passes reads both clusters whole, while the producers are stopped.
 A million events of 400 bytes took 1.3 to 1.5 s in three runs, with Kafka, Tarn and the command on five cores of one machine. A network or a real store will be slower.
 A compacted partition is read three times on Kafka and twice on Tarn, with up to three map entries for each key, for 32 partitions at once. Every run reads each group's backlog.
-Events that only Tarn has are no difference, unless a group would read them, or they bring back a deleted key of a topic whose policy is just `compact`.
+Events that only Tarn has are no difference, unless a group would read them, or they bring back a deleted key.
 
 **Test.** `TestCompareCallsACopyCompleteOnlyIfItIs` and its neighbours, in `internal/cli/client`.

@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -23,8 +25,7 @@ func (c *comparison) compareEvents(ctx context.Context) error {
 	all.SetLimit(comparedAtOnce)
 	for _, p := range c.old.places() {
 		all.Go(func() error { return c.compareOldest(ctx, p, c.old.end(p)) })
-		// Where keys expire too, one that only Tarn has may just not have expired there yet.
-		if c.old.hasPolicy(p.topic, "compact") && !c.old.hasPolicy(p.topic, "delete") {
+		if c.old.hasPolicy(p.topic, "compact") {
 			all.Go(func() error { return c.compareKeys(ctx, p) })
 		}
 	}
@@ -36,28 +37,49 @@ func (c *comparison) compareKeys(ctx context.Context, p place) error {
 	seed := maphash.MakeSeed()
 	old, oldErr := c.old.liveKeys(ctx, p, seed)
 	extra, err := c.tarn.liveKeys(ctx, p, seed)
-	if err := errors.Join(oldErr, err); err != nil {
+	expiredMs, expiryErr := c.old.expiredUpToMs(ctx, p)
+	if err := errors.Join(oldErr, err, expiryErr); err != nil {
 		return err
 	}
 	for key := range old {
 		delete(extra, key)
 	}
+	maps.DeleteFunc(extra, func(_ uint64, timestampMs int64) bool { return timestampMs <= expiredMs })
 	if len(extra) > 0 {
 		c.differ("%v has %d keys on Tarn that the old cluster has deleted; copy it again", p, len(extra))
 	}
 	return nil
 }
 
-// liveKeys returns the hashes of the keys whose last event is no tombstone.
-func (s *side) liveKeys(ctx context.Context, p place, seed maphash.Seed) (map[uint64]bool, error) {
-	live := map[uint64]bool{}
+// expiredUpToMs returns the timestamp up to which retention explains that an event is gone.
+func (s *side) expiredUpToMs(ctx context.Context, p place) (int64, error) {
+	var upToMs int64 = math.MinInt64
+	if !s.hasPolicy(p.topic, "delete") || s.start(p) == 0 {
+		return upToMs, nil
+	}
+	if retentionMs := s.number(p.topic, "retention.ms"); retentionMs >= 0 {
+		upToMs = time.Now().UnixMilli() - retentionMs
+	}
+	if s.number(p.topic, "retention.bytes") < 0 {
+		return upToMs, nil
+	}
+	oldest, err := s.first(ctx, p, 0)
+	if oldest == nil {
+		return math.MaxInt64, err
+	}
+	return max(upToMs, oldest.Timestamp.UnixMilli()), nil
+}
+
+// liveKeys returns the hashes of the keys whose last event is no tombstone, each with that event's timestamp in milliseconds.
+func (s *side) liveKeys(ctx context.Context, p place, seed maphash.Seed) (map[uint64]int64, error) {
+	live := map[uint64]int64{}
 	err := s.scan(ctx, p, 0, func(event *kgo.Record) {
 		switch key := maphash.Bytes(seed, event.Key); {
 		case event.Key == nil:
 		case event.Value == nil:
 			delete(live, key)
 		default:
-			live[key] = true
+			live[key] = event.Timestamp.UnixMilli()
 		}
 	})
 	return live, err

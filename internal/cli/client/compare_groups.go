@@ -9,6 +9,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
 )
@@ -125,7 +126,6 @@ func (c *comparison) comparePosition(ctx context.Context, group string, p place,
 		mostLeft = c.old.end(p) - unread.Offset
 	}
 	left := c.tarn.end(p) - max(at, c.tarn.start(p))
-	// From Tarn's log start the group gets every event, and compareEvents tells whether those are all.
 	if at > c.tarn.start(p) {
 		skipped, count, err := c.firstMissing(ctx, c.old.read(p, oldAt), c.tarn.read(p, at))
 		if err != nil {
@@ -139,6 +139,16 @@ func (c *comparison) comparePosition(ctx context.Context, group string, p place,
 		if !c.old.hasPolicy(p.topic, "compact") {
 			mostLeft = count
 		}
+	} else if unread != nil {
+		// From Tarn's log start the group gets every event. compareEvents tells whether those are all that have not expired.
+		skipped, err := c.firstMissingExpired(ctx, p, unread.Offset)
+		if err != nil {
+			return err
+		}
+		if skipped != nil {
+			c.differ("group %s would skip events of %v that are past their retention; let it finish on the old cluster, or --ignore the group", group, p)
+			return nil
+		}
 	}
 	tell := c.differ
 	if c.AcceptRepeats {
@@ -148,4 +158,18 @@ func (c *comparison) comparePosition(ctx context.Context, group string, p place,
 		tell("group %s would read at least %d events of %v again; --accept-repeats allows that", group, left-mostLeft, p)
 	}
 	return nil
+}
+
+// firstMissingExpired looks on Tarn for the events from an offset on that the old cluster still serves past their retention.
+func (c *comparison) firstMissingExpired(ctx context.Context, p place, from int64) (*kgo.Record, error) {
+	oldest, err := c.old.oldestUnexpired(ctx, p)
+	if err != nil || oldest != nil && oldest.Offset <= from {
+		return nil, err
+	}
+	expired := c.old.read(p, from)
+	if oldest != nil {
+		expired.end = oldest.Offset
+	}
+	missing, _, err := c.firstMissing(ctx, expired, c.tarn.read(p, 0))
+	return missing, err
 }

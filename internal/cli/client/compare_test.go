@@ -38,6 +38,7 @@ type state struct {
 	settings  string
 	events    string // "a1 a" is an event of the key a, and then its tombstone
 	compacted bool   // the cleaner has run
+	removed   int64  // so many events have gone from the start
 	groupAt   int64  // 0 if there is no group
 }
 
@@ -65,6 +66,9 @@ func (s state) start(t *testing.T, stamp time.Time) fakeSide {
 	}
 	if s.compacted {
 		f.Compact()
+	}
+	if s.removed > 0 {
+		must(t, f.DeleteRecords(movedTopic, 0, s.removed))
 	}
 	if s.groupAt > 0 {
 		offsets := kadm.OffsetsList{{Topic: movedTopic, At: s.groupAt, LeaderEpoch: -1}}.Offsets()
@@ -105,6 +109,8 @@ func TestCompareCallsACopyCompleteOnlyIfItIs(t *testing.T) {
 		compact         = "cleanup.policy=compact"
 		keepsAWeek      = compact + " min.compaction.lag.ms=604800000"
 		dropsTombstones = compact + " delete.retention.ms=0"
+		expired         = "cleanup.policy=delete retention.ms=60000"
+		both            = "cleanup.policy=compact,delete delete.retention.ms=0"
 		skips           = "is further on Tarn"
 	)
 	for _, c := range []struct {
@@ -146,6 +152,36 @@ func TestCompareCallsACopyCompleteOnlyIfItIs(t *testing.T) {
 			"a tombstone that went before it was copied",
 			state{settings: dropsTombstones, events: "a1 b1 b c1", compacted: true},
 			state{settings: dropsTombstones, events: "a1 b1 c1"}, "has 1 keys on Tarn that the old cluster has deleted",
+		},
+		{
+			"the same where keys may expire too",
+			state{settings: both, events: "a1 c1"},
+			state{settings: both, events: "a1 b1 c1"}, "has 1 keys on Tarn that the old cluster has deleted",
+		},
+		{
+			"a key that has expired only on the old cluster",
+			state{settings: both + " retention.ms=60000", events: "a1 b1 c1", removed: 1},
+			state{settings: both, events: "a1 b1 c1"}, complete,
+		},
+		{
+			"a key for which the old cluster had no room",
+			state{settings: both + " retention.bytes=1000", events: "a1 b1 c1", removed: 1},
+			state{settings: both, events: "a1 b1 c1"}, complete,
+		},
+		{
+			"a limit of bytes that has removed nothing",
+			state{settings: both + " retention.bytes=1000", events: "b1 c1"},
+			state{settings: both, events: "a1 b1 c1"}, "has 1 keys on Tarn that the old cluster has deleted",
+		},
+		{
+			"unread events have expired only on Tarn",
+			state{settings: expired, events: "a1 b1 c1", groupAt: 1},
+			state{settings: expired, events: "a1 b1 c1", groupAt: 1, removed: 2}, "would skip events",
+		},
+		{
+			"read events have expired only on Tarn",
+			state{settings: expired, events: "a1 b1 c1", groupAt: 2},
+			state{settings: expired, events: "a1 b1 c1", groupAt: 2, removed: 2}, complete,
 		},
 		{"Tarn would compact sooner", state{settings: keepsAWeek, events: "a1"}, state{settings: compact, events: "a1"}, "min.compaction.lag.ms=604800000"},
 		{"Tarn would drop tombstones sooner", state{settings: compact, events: "a1"}, state{settings: dropsTombstones, events: "a1"}, "delete.retention.ms=86400000"},
