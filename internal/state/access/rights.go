@@ -66,8 +66,8 @@ func (r *Rights) judge(op Operation, on Resource) (granted, denied bool) {
 			if a.Permission == Deny {
 				return false, true
 			}
-			readsOthers := op == Read && on.Kind == TopicKind && holdsOthersEvents(on.Name)
-			granted = granted || !readsOthers || r.reachesOthersEvents(a)
+			isOthers := on.Kind == TopicKind && holdsOthersEvents(on.Name)
+			granted = granted || !isOthers || r.holdsForOthersEvents(a, op, on)
 		}
 	}
 	return granted, false
@@ -81,6 +81,23 @@ const (
 
 func holdsOthersEvents(topic string) bool {
 	return strings.HasPrefix(topic, SalvagePrefix) || strings.HasPrefix(topic, RecoveredPrefix)
+}
+
+// holdsForOthersEvents reports whether a grant gives op on such a topic.
+func (r *Rights) holdsForOthersEvents(grant *ACL, op Operation, topic Resource) bool {
+	if op == Describe {
+		// A consumer of a pattern takes each topic that it is shown, and ends at one that it may not read.
+		return holdsOthersEvents(grant.Name) || !r.withholdsReading(topic)
+	}
+	return op != Read || r.reachesOthersEvents(grant)
+}
+
+// withholdsReading reports whether the user could read a topic, if only it did not hold others' events.
+func (r *Rights) withholdsReading(topic Resource) bool {
+	granted, denied := r.judge(Read, topic)
+	return !granted && !denied && slices.ContainsFunc(r.acls, func(a ACL) bool {
+		return a.Kind == TopicKind && a.covers(Read) && a.names(topic.Name)
+	})
 }
 
 // reachesOthersEvents reports whether a grant of Read holds for such a topic:

@@ -94,6 +94,29 @@ func TestTheTopicsThatARestoreMakesShowNobodyMoreThanBefore(t *testing.T) {
 	}
 }
 
+func TestARestoresTopicIsHiddenWhereItsReadingIsWithheld(t *testing.T) {
+	read, describe, notSalaries := onTopic(Allow, Read, "*"), onTopic(Allow, Describe, "*"), onTopic(Deny, All, "salaries")
+	for _, name := range []string{"tarn_salvage_2", "tarn_recovered_2"} {
+		for _, c := range []struct {
+			name string
+			acls []ACL
+			want bool
+		}{
+			{"every topic", []ACL{read}, true},
+			{"all but one", []ACL{read, notSalaries}, false},
+			{"all but one, as Kafka's tool grants it", []ACL{read, describe, notSalaries}, false},
+			{"a prefix that fits by chance", []ACL{onTopic(Allow, Read, "ta+"), describe}, false},
+			{"a user who reads nothing", []ACL{describe, notSalaries}, true},
+			{"reading by name", []ACL{read, notSalaries, onTopic(Allow, Read, name)}, true},
+			{"describing by name", []ACL{read, notSalaries, onTopic(Allow, Describe, name)}, true},
+		} {
+			if got := rightsOf(c.acls...).Allows(Describe, Topic(name)); got != c.want {
+				t.Errorf("%s, for %s: got %v", c.name, name, got)
+			}
+		}
+	}
+}
+
 func TestAllowsSomeAgreesWithTryingEveryName(t *testing.T) {
 	acl := rapid.Custom(func(t *rapid.T) ACL {
 		return onTopic(rapid.SampledFrom([]Permission{Allow, Deny}).Draw(t, "permission"), rapid.SampledFrom([]Operation{All, Read, Write}).Draw(t, "op"),
