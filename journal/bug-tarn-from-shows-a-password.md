@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestTheRegistryInTheImportsVariableReachesNoOtherCommand`, in `test/schemas`.
+
+**What that fix missed.** Independent testing noted that `USER:PASSWORD@HOST`, with no `://`, still reached the other commands. It now goes only to the import too, which refuses it without quoting it.
+A file of such a name is still a backup for `tarn restore`, but a bare name of that shape is ignored if no file has it. The test is `TestALoginLeavesTheImportsVariableThoughItHasNoScheme`, in `cmd/tarn`.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -59,7 +60,7 @@ type schemaImportCmd struct {
 func keepRegistryForImport() kong.Option {
 	const variable = "TARN_FROM"
 	address := os.Getenv(variable)
-	if !strings.Contains(address, "://") {
+	if !isAddress(address) {
 		return kong.Resolvers()
 	}
 	_ = os.Unsetenv(variable) // it fails only for a malformed name
@@ -69,6 +70,21 @@ func keepRegistryForImport() kong.Option {
 		}
 		return value, nil
 	}))
+}
+
+// startsWithLogin matches USER:PASSWORD@, also after a mistyped scheme.
+var startsWithLogin = regexp.MustCompile(`^(//)?[^/:]*:.*@`)
+
+// isAddress tells a URL, or a login that lacks its scheme, from a time or a backup's file.
+func isAddress(from string) bool {
+	if strings.Contains(from, "://") {
+		return true
+	}
+	if !startsWithLogin.MatchString(from) {
+		return false
+	}
+	_, err := os.Stat(from)
+	return err != nil
 }
 
 func (c *schemaImportCmd) Run(ctx context.Context, registry *sr.Client) error {
