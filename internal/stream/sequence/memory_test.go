@@ -162,6 +162,7 @@ func TestLanesThatDoNotFitTogetherAreAllWrittenAndKnowTheirProducers(t *testing.
 				}
 			}
 			time.Sleep(time.Second)
+			synctest.Wait() // at this very instant a band may have its overdraft for a checkpoint
 			if held := b.count("sequencer_producers"); held > 3*room {
 				t.Fatalf("%d producers are in memory, with room for %d", held, room)
 			}
