@@ -14,13 +14,21 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 | In an upgrade, a KafkaJS consumer ended in silence, and sends of KafkaJS and Sarama failed | A few times, on starved machines |
 | A healthy, idle cluster had a p99 of 11.9 s. At the peak, one event waited 28 s | Once each |
 | Idempotent Java 1.1 and 2.0 producers got `OUT_OF_ORDER_SEQUENCE_NUMBER` after 40 s without the store | 5 of 8, in one run |
-| Unframed Protobuf of an older producer was cut with no `_kafka_error`, after a field went from int64 to int32, or from repeated to single | Once |
+| Cooperative librdkafka groups whose members had restarted every 2 to 10 s were still behind a minute later. It looks like a chain of session timeouts | 7 of 16 groups. Kafka was not compared |
+| With one of two store nodes paused, a Produce timed out after 8.5 s | About 1 in 350 |
+| JSON Schema's `anyOf: [integer, {}]` gave a valid string a null and an error. Debezium's `Time`, changed to `MicroTime`, mixed units in one column | Once each |
+| A restore past a damaged image, or from a file, skipped and salvaged hundreds of offsets though every segment was there | Three times |
+
+The first two rows fit two bugs of groups that have since been fixed: a static member that restarts between two cooperative rounds, and a topic that is deleted as it is assigned. That they were the causes is not shown.
 
 ## Tests that failed on a starved machine
 
 In one whole run the load was over 200, and the host took half of the cores. These failed there, and no other cause was found: `TestAReplayGoesToASpareAndBackAndOutlivesTheSpare`, `TestEnginesReadASecuredClusterAsAnOrdinaryUser`,
 `TestAHealthyClusterAndACleanStopLogNoWarning`, `TestEveryKafkaAPIRefusesStrangersAndUsersWithoutRights`, `TestDebeziumFollowsPostgresThroughAKilledBrokerAndANewTable`, `TestAHoarderIsRefusedAndOthersGoOn`,
 `TestNoDamageReachesAClientOrATable` (no round of probes was answered in 90 s) and `TestKafkaJSSetsEveryOffsetThoughItsCoordinatorIsStopped` (its member had not left).
+
+At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledgedEventWithOrWithoutCompactors`, `TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty` and `TestEnginesFindAFieldsNameOnlyOnAColumnWithAllItsValues` (a registry write took over 5 s).
+`TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted` failed there as well, and its log was not read.
 
 ## Understood
 
@@ -36,3 +44,10 @@ In one whole run the load was over 200, and the host took half of the cores. The
 - In the work that is set aside, a lost zone took about 70 s, a capped link delayed everybody, and by reading an old broker that sleeps through an upgrade and a restore can give a stale end. Today's code may do the same.
 - A broker that was out of the routing for under two seconds [forgets that](bug-a-broker-removes-the-evidence-of-its-absence.md), if all the others also leave before it is back.
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
+- `tarn move` does not check that the copy has the hole maps of compacted files. The mark of a deleted topic is not certain to be stored, and a table with no root gets none.
+- After a restore, a fetch at the old site's own end still shows its old high watermark.
+- Damage to both copies of the counter of producer ids, or to the generation and the horizon together, needs a restore. So does a damaged value that was written as a new revision.
+- A librdkafka member that runs on through the deletion of its topic can carry its position over to a namesake, and skip its first events.
+- A query for a new enum symbol misses rows until their backfill. `_kafka_key_text` is null for a Protobuf key whose nested messages take over 32 KiB.
+- `tarn user delete` of oneself leaves one's ACLs, and says so. `tarn consume --from=-0` prints everything.
+- By reading, two seconds of other brokers' writes turn off the check of disputed routing for ten minutes, and a Spark stream with `availableNow` cannot restart once its first snapshot has expired.

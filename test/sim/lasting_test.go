@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/tarnhq/tarn/internal/cli/wire"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -236,14 +237,14 @@ func commitTogether(t *testing.T, w *world, fetchEvery int32) error {
 
 // consumeInANewGroup runs a world of its own, in which each of four producers sends an event after each gap.
 // Its consumer polls for at most so many events, or for all if that is zero, and then commits.
-func consumeInANewGroup(t *testing.T, gap time.Duration, most int) (waits, commits []time.Duration) {
+func consumeInANewGroup(t *testing.T, gap time.Duration, most int, options ...kgo.Opt) (waits, commits []time.Duration) {
 	inBubble(t, func(t *testing.T) {
 		w := newWorld(&scenario{Brokers: 3, Compactors: 1, Grace: time.Minute})
 		w.restartAll(w.nodes)
 		defer w.end()
 		time.Sleep(5 * time.Second)
 		w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
-		consumer := w.kafkaClient(kgo.ConsumeTopics("t"), kgo.ConsumerGroup("g"), kgo.DisableAutoCommit())
+		consumer := w.kafkaClient(append(options, kgo.ConsumeTopics("t"), kgo.ConsumerGroup("g"), kgo.DisableAutoCommit())...)
 		defer consumer.Close()
 		time.Sleep(10 * time.Second) // for the group to form
 
@@ -291,6 +292,20 @@ func TestEventsReachANewGroupThatCommitsEachEventWithinASecond(t *testing.T) {
 	var verdict error
 	if p99 := delays(waits).p99(); p99 > time.Second {
 		verdict = fmt.Errorf("the p99 from producer to consumer is %v; commits: %s", p99, spread(commits))
+	}
+	knownbug.Shows(t, verdict)
+}
+
+// The consumer has the versions by which a broker knows kafka-go, whose steps wait for no PUT.
+func TestEventsReachANewGroupOfKafkaGoThatCommitsEachEventWithinASecond(t *testing.T) {
+	versions := kversion.Stable()
+	versions.SetMaxKeyVersion(kmsg.ApiVersions.Int16(), 0)
+	versions.SetMaxKeyVersion(kmsg.OffsetCommit.Int16(), 2)
+	waits, commits := consumeInANewGroup(t, 200*time.Millisecond, 1, kgo.MaxVersions(versions))
+	t.Logf("to the consumer: %s; commits: %s", spread(waits), spread(commits))
+	var verdict error
+	if p99 := delays(waits).p99(); p99 > time.Second {
+		verdict = fmt.Errorf("the p99 from producer to consumer is %v", p99)
 	}
 	knownbug.Shows(t, verdict)
 }
