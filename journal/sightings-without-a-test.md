@@ -28,7 +28,7 @@ In one whole run the load was over 200, and the host took half of the cores. The
 `TestNoDamageReachesAClientOrATable` (no round of probes was answered in 90 s) and `TestKafkaJSSetsEveryOffsetThoughItsCoordinatorIsStopped` (its member had not left).
 
 At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledgedEventWithOrWithoutCompactors`, `TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty` and `TestEnginesFindAFieldsNameOnlyOnAColumnWithAllItsValues` (a registry write took over 5 s).
-`TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted` failed there as well, and its log was not read.
+`TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted` failed there twice; in the run that was read, its tables did not catch up in time. See [what the suite does about it](bug-the-suite-starves-its-heaviest-tests.md).
 
 ## Understood
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
@@ -50,7 +51,10 @@ func StartS3(t testing.TB, server string) up.S3 {
 	t.Helper()
 	port := strconv.Itoa(FreePort(t))
 	if server == "moto" {
-		Background(t, exec.Command(Tool(t, "moto_server"), "--host", "127.0.0.1", "--port", port))
+		moto := exec.Command(Tool(t, "moto_server"), "--host", "127.0.0.1", "--port", port)
+		Background(t, moto)
+		// It stands for a service on other machines, and can use only one core. Only root may raise a priority.
+		_ = syscall.Setpriority(syscall.PRIO_PROCESS, moto.Process.Pid, -10)
 	} else {
 		Background(t, exec.Command(Tool(t, server), "-backend", "memory", "-quiet", "-host", "127.0.0.1:"+port))
 	}

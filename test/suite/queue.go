@@ -14,6 +14,9 @@ const (
 	leastCores = 0.35
 	// leastTimedCores lets a machine of two cores run six such clusters.
 	leastTimedCores = 2.2
+	// A test that uses loadedCores for loadedSeconds puts a load on a cluster, and then waits for it to settle.
+	// Its cost is the average of both, so the load itself needs about peakTimes as much.
+	loadedCores, loadedSeconds, peakTimes = 2, 120, 1.6
 )
 
 // A job is one process to run.
@@ -30,7 +33,12 @@ type job struct {
 	env     []string
 }
 
-func (j *job) cores() float64 { return max(j.cost.cores, leastCores) }
+func (j *job) cores() float64 {
+	if j.timed && j.cost.cores >= loadedCores && j.cost.seconds >= loadedSeconds {
+		return peakTimes * j.cost.cores
+	}
+	return max(j.cost.cores, leastCores)
+}
 
 // A queue decides which job starts next. It does no I/O.
 //
