@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
@@ -51,10 +50,7 @@ func StartS3(t testing.TB, server string) up.S3 {
 	t.Helper()
 	port := strconv.Itoa(FreePort(t))
 	if server == "moto" {
-		moto := exec.Command(Tool(t, "moto_server"), "--host", "127.0.0.1", "--port", port)
-		Background(t, moto)
-		// It stands for a service on other machines, and can use only one core. Only root may raise a priority.
-		_ = syscall.Setpriority(syscall.PRIO_PROCESS, moto.Process.Pid, -10)
+		Background(t, exec.Command(Tool(t, "moto_server"), "--host", "127.0.0.1", "--port", port))
 	} else {
 		Background(t, exec.Command(Tool(t, server), "-backend", "memory", "-quiet", "-host", "127.0.0.1:"+port))
 	}
