@@ -10,8 +10,8 @@
 | Keep each lane's last entry | The end would be stale as soon as a new broker wrote |
 | **Leave a key that the old programs cannot read** | Chosen |
 
-**Fix.** The transaction that joins a band leaves the empty key `entry/<lane>/moved` for each lane. It lies in the range that old brokers read, and is no entry's name, so they answer with an error. This release's ranges end before it.
+**Fix.** The transaction that joins a band leaves the empty key `entry/<lane>/moved` for each lane. It lies in the range that old brokers read, and is no entry's name, so they answer with an error. This release's ranges end before it. An independent reading found that a band with no entry is not joined, so a further step marks every lane in use.
 
-**Test.** `TestAnEarlierReleasesBrokerCallsNoPartitionEmptyAfterTheUpgrade` has twenty requests wait for the sleeping broker. Without the fix it failed for all three releases, in both of two runs.
+**Test.** `TestAnEarlierReleasesBrokerCallsNoPartitionEmptyAfterTheUpgrade` has twenty requests wait for the sleeping broker. Without the fix it failed for all three releases, in both of two runs. `TestAnEarlierReleasesBrokerDeniesNoFirstEventFromAfterTheUpgrade` has the band with no entry.
 
-**Cost.** Sixteen empty keys for each band of such a cluster, until its next restore. A backup reads their names.
+**Cost.** Sixteen empty keys for each band of such a cluster, until its next restore. A backup reads their names, and the pause has one more commit for each 64 lanes. A restore ends the protection too.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/tarnhq/tarn/test/harness"
 )
 
-// The broker sleeps through the upgrade. Its answers race with its exit, so many requests wait for it.
 func TestAnEarlierReleasesBrokerCallsNoPartitionEmptyAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	for _, release := range runnable {
@@ -26,18 +26,40 @@ func TestAnEarlierReleasesBrokerCallsNoPartitionEmptyAfterTheUpgrade(t *testing.
 
 			c.Pause("broker-0")
 			c.Run("upgrade")
-			var waiting []net.Conn
-			for range 20 {
-				waiting = append(waiting, askForTheEnd(t, c.Info().Kafka[0], "orders"))
-			}
-			c.Resume("broker-0")
-
-			for _, conn := range waiting {
-				if end, ok := readTheEnd(t, conn); ok && end != 1 {
-					t.Fatalf("it says that a partition of one event ends at %d", end)
-				}
-			}
+			wakeAndWantOneEvent(t, c)
 		})
+	}
+}
+
+func TestAnEarlierReleasesBrokerDeniesNoFirstEventFromAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Release: "ed0a052", Brokers: 2, StoreProfile: "none"})
+	c.CreateTopic("orders", 1)
+	c.Kill("broker-0") // so that it surely knows the topic
+	c.Restart("broker-0")
+
+	c.Pause("broker-0")
+	c.Kill("broker-1")
+	c.Install("broker-1")
+	c.Run("upgrade")
+	c.Restart("broker-1")
+	producer := c.Client(kgo.SeedBrokers(c.Info().Kafka[1]))
+	harness.Must(t, producer.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: []byte("v")}).FirstErr())
+	wakeAndWantOneEvent(t, c)
+}
+
+// wakeAndWantOneEvent asks a broker that slept through the upgrade. Its answers race with its exit, so many requests wait for it.
+func wakeAndWantOneEvent(t *testing.T, c *harness.Cluster) {
+	var waiting []net.Conn
+	for range 20 {
+		waiting = append(waiting, askForTheEnd(t, c.Info().Kafka[0], "orders"))
+	}
+	c.Resume("broker-0")
+
+	for _, conn := range waiting {
+		if end, ok := readTheEnd(t, conn); ok && end != 1 {
+			t.Fatalf("it says that a partition of one event ends at %d", end)
+		}
 	}
 }
 
@@ -57,7 +79,11 @@ func askForTheEnd(t *testing.T, address, topic string) net.Conn {
 func readTheEnd(t *testing.T, conn net.Conn) (end int64, ok bool) {
 	harness.Must(t, conn.SetDeadline(time.Now().Add(harness.Patience)))
 	var header struct{ Size, CorrelationID int32 }
-	if binary.Read(conn, binary.BigEndian, &header) != nil {
+	err := binary.Read(conn, binary.BigEndian, &header)
+	if os.IsTimeout(err) {
+		t.Fatal("the broker neither answered nor exited")
+	}
+	if err != nil {
 		return 0, false
 	}
 	body := make([]byte, header.Size-4)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +34,20 @@ func (m *migration) joinLanes(ctx context.Context) error {
 		work.Go(func() error { return m.joinBand(ctx, band) })
 		rest.Start = band.LaneEntries().End
 	}
+}
+
+// markLanes is for the bands that joinLanes leaves out, since nothing was ever written to them.
+func (m *migration) markLanes(ctx context.Context) error {
+	for lanes := range slices.Chunk(m.topics.Current().LanesInUse(), catalog.MaxOps/2) {
+		var txn catalog.Txn
+		for _, id := range lanes {
+			txn.Then = append(txn.Then, id.MarkMoved())
+		}
+		if _, err := m.Cluster.Commit(ctx, cluster.NoObjects, txn); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // firstUnjoined returns the band of the first lane's entry among some keys.

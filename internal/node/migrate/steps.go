@@ -30,6 +30,7 @@ var stepsBeforeThePause = []step{
 var stepsInThePause = []step{
 	{"record the new level in the bucket", 4, (*migration).markBucket},
 	{"give each band one commit order", 3, (*migration).joinLanes},
+	{"keep the earlier release from reading any lane", 3, (*migration).markLanes},
 	{"keep the rows that have left the stream", 1, (*migration).keepRowsBelowStarts},
 	{"store the first image of the new level", 4, (*migration).storeImage},
 }

@@ -31,6 +31,9 @@ const movedName = "moved"
 // that slept through the upgrade fails to read it as an entry, where it would otherwise take the lane for empty.
 func (id ID) movedKey() string { return id.entryPrefix() + movedName }
 
+// MarkMoved returns the write of the lane's movedKey.
+func (id ID) MarkMoved() catalog.Op { return catalog.Put(id.movedKey(), nil) }
+
 // IsMovedKey reports whether a key is what an upgrade has left in place of a lane's own entries.
 func IsMovedKey(key string) bool {
 	return strings.HasPrefix(key, EntryPrefix) && strings.HasSuffix(key, "/"+movedName)
@@ -126,7 +129,7 @@ func (l Log) StageUpgrade(ctx context.Context, band Band, lanes *[BandLanes]Stag
 	}
 	var txn catalog.Txn
 	for _, id := range band.Lanes() {
-		txn.Then = append(txn.Then, catalog.Delete(id.After(0)), catalog.Put(id.movedKey(), nil))
+		txn.Then = append(txn.Then, catalog.Delete(id.After(0)), id.MarkMoved())
 	}
 	if len(view.Ranges[2]) > 0 {
 		return txn, nil
