@@ -3,7 +3,6 @@ package objstore
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -44,7 +43,7 @@ func fileWith(t *testing.T, content string) string {
 }
 
 func TestAnUnansweredRequestForKeysIsMadeAgain(t *testing.T) {
-	tier.Slow(t) // it waits until a PUT gives up
+	tier.Slow(t) // it waits until the first request is given up
 	var asked atomic.Int32
 	sts := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if asked.Add(1) == 1 {
@@ -69,7 +68,9 @@ func TestAnUnansweredRequestForKeysIsMadeAgain(t *testing.T) {
 	if asked.Load() == 0 {
 		t.Fatalf("nobody asked for keys: %v", verdict)
 	}
-	knownbug.Shows(t, verdict)
+	if verdict != nil {
+		t.Error(verdict)
+	}
 }
 
 func TestOnlyTheThrottledNamesOfABulkDeleteAreSentAgain(t *testing.T) {
@@ -92,11 +93,9 @@ func TestOnlyTheThrottledNamesOfABulkDeleteAreSentAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	var verdict error
 	if deletionsOfA.Load() > 1 {
-		verdict = errors.New("a name whose deletion was confirmed is sent again")
+		t.Error("a name whose deletion was confirmed is sent again")
 	}
-	knownbug.Shows(t, verdict)
 }
 
 // To cancel a request closes its HTTP/1 connection.

@@ -15,6 +15,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyauth "github.com/aws/smithy-go/auth"
 	smithyendpoints "github.com/aws/smithy-go/endpoints"
@@ -55,16 +56,42 @@ func awsConfig(ctx context.Context, cfg S3Config) (aws.Config, error) {
 		Credentials: credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""),
 	}
 	if cfg.Renew != nil {
-		base.Credentials = renewed(cfg.Renew)
+		base.Credentials = &keyCache{fetch: func(ctx context.Context) (aws.Credentials, error) {
+			keys, err := cfg.Renew(ctx)
+			return keys.credentials(), err
+		}}
 	} else if cfg.AccessKey == "" {
 		var err error
-		base, err = config.LoadDefaultConfig(ctx, config.WithRegion(cfg.Region), config.WithHTTPClient(httpClient))
+		base, err = standardChain(ctx, cfg.Region, httpClient)
 		if err != nil {
 			return aws.Config{}, fmt.Errorf("objstore: loading AWS settings: %w", err)
 		}
 	}
 	if base.Region == "" {
 		base.Region = "us-east-1"
+	}
+	return base, nil
+}
+
+// standardChain loads the SDK's own settings. The SDK strips the deadline from its
+// requests for keys, so only a timeout of their HTTP client ends one that gets no answer.
+func standardChain(ctx context.Context, region string, client *awshttp.BuildableClient) (aws.Config, error) {
+	base, err := config.LoadDefaultConfig(ctx, config.WithRegion(region), config.WithHTTPClient(client.WithTimeout(keyRequestTimeout)),
+		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) {
+			o.HTTPClient = awshttp.NewBuildableClient().WithTimeout(keyRequestTimeout)
+		}))
+	if err != nil {
+		return base, err
+	}
+	// Loading may have given the client a private CA, which the store's requests need too.
+	if loaded, ok := base.HTTPClient.(*awshttp.BuildableClient); ok {
+		base.HTTPClient = loaded.WithTimeout(0)
+	}
+	if chain, ok := base.Credentials.(*aws.CredentialsCache); ok {
+		base.Credentials = &keyCache{fetch: func(ctx context.Context) (aws.Credentials, error) {
+			chain.Invalidate()
+			return chain.Retrieve(ctx)
+		}}
 	}
 	return base, nil
 }

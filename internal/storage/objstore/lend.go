@@ -26,12 +26,6 @@ const (
 
 var notInSessionName = regexp.MustCompile(`[^\w+=,.@-]`)
 
-// Keys sign requests to a store. Temporary ones have a Token, and expire.
-type Keys struct {
-	AccessKey, SecretKey, Token string
-	Expires                     time.Time
-}
-
 // LenderConfig is what a Lender needs.
 type LenderConfig struct {
 	// Store has the keys that ask, and the bucket. Its Endpoints are those of the
@@ -136,15 +130,4 @@ func (l *Lender) try(ctx context.Context, input *sts.AssumeRoleInput, attempt in
 		return Keys{}, errors.New("the answer has no temporary keys")
 	}
 	return Keys{aws.ToString(c.AccessKeyId), aws.ToString(c.SecretAccessKey), *c.SessionToken, aws.ToTime(c.Expiration)}, nil
-}
-
-// renewed gives the SDK keys that it asks for again when half of their time is gone.
-func renewed(get func(context.Context) (Keys, error)) aws.CredentialsProvider {
-	return aws.NewCredentialsCache(aws.CredentialsProviderFunc(func(ctx context.Context) (aws.Credentials, error) {
-		keys, err := get(ctx)
-		return aws.Credentials{
-			AccessKeyID: keys.AccessKey, SecretAccessKey: keys.SecretKey, SessionToken: keys.Token,
-			CanExpire: true, Expires: time.Now().Add(time.Until(keys.Expires) / 2),
-		}, err
-	}))
 }

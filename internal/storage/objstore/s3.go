@@ -11,7 +11,6 @@ import (
 	"iter"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -23,9 +22,6 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/prometheus/client_golang/prometheus"
 )
-
-// maxDeleteNames is S3's limit for one bulk delete.
-const maxDeleteNames = 1000
 
 // S3Config says where a bucket is.
 type S3Config struct {
@@ -57,6 +53,7 @@ type S3 struct {
 	hedger    *hedger
 
 	callsSinceTrial atomic.Int64
+	deletions       deletePace
 }
 
 // NewS3 returns a Store for the bucket. It sends no request.
@@ -170,45 +167,6 @@ func (s *S3) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
 			token = out.NextContinuationToken
 		}
 	}
-}
-
-// Delete implements Store.
-func (s *S3) Delete(ctx context.Context, names ...string) error {
-	// Stores differ on whether they confirm a repeated name twice.
-	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	for batch := range slices.Chunk(names, maxDeleteNames) {
-		objects := make([]types.ObjectIdentifier, len(batch))
-		for i, name := range batch {
-			objects[i].Key = &name
-		}
-		_, err := request(ctx, s, OpDelete, batch[0], 0, func(ctx context.Context, c *s3.Client) (*s3.DeleteObjectsOutput, error) {
-			out, err := c.DeleteObjects(ctx, &s3.DeleteObjectsInput{
-				Bucket: &s.bucket,
-				Delete: &types.Delete{Objects: objects},
-			})
-			if err != nil {
-				return nil, err
-			}
-			return out, checkDeleted(out, len(batch))
-		})
-		if err != nil {
-			return fmt.Errorf("delete %s and %d more: %w", batch[0], len(batch)-1, err)
-		}
-	}
-	return nil
-}
-
-// checkDeleted returns nil if the reply to a bulk delete confirms every name. Failures come inside
-// a 200: of single names, or of the whole request, whose error document the SDK reads as an empty result.
-func checkDeleted(out *s3.DeleteObjectsOutput, names int) error {
-	if len(out.Errors) > 0 {
-		e := out.Errors[0]
-		return fmt.Errorf("%s: %s: %s", aws.ToString(e.Key), aws.ToString(e.Code), aws.ToString(e.Message))
-	}
-	if len(out.Deleted) < names {
-		return fmt.Errorf("the reply confirms only %d of %d deletions", len(out.Deleted), names)
-	}
-	return nil
 }
 
 // request races send over the endpoints.

@@ -56,14 +56,14 @@ const (
 	refreshCode = "TokenRefreshRequired"
 )
 
-// renewIfExpired has the next attempt fetch new keys. The SDK renews them only by
+// renewIfExpired has the next attempt fetch new keys. Otherwise they are renewed only by
 // this node's clock, which may be behind.
 func (e *endpoint) renewIfExpired(err error) {
 	api, refused := errors.AsType[smithy.APIError](err)
 	if !refused || api.ErrorCode() != expiredCode && api.ErrorCode() != refreshCode {
 		return
 	}
-	if keys, cached := e.client.Options().Credentials.(*aws.CredentialsCache); cached {
-		keys.Invalidate()
+	if keys, cached := e.client.Options().Credentials.(*keyCache); cached {
+		keys.forget()
 	}
 }
