@@ -13,4 +13,4 @@ It also keeps a subject's erased Protobuf versions. Removing one made [a reused 
 
 **Tests.** `TestFreeingSchemasWaitsForEarlierEventsAndNoLaterOnes` and `TestAFreedVersionTellsThatAProtobufNumberWasDropped`.
 
-**Still open.** No fold notes the schemas that only keys name. They need a list of their own: a key that is a big-endian number looks like a frame, and would crowd out those of values. That was not built.
+Schemas that only keys name have [an account of their own](bug-free-schemas-removes-one-of-copied-keys.md).

@@ -8,6 +8,6 @@
 
 **Fix.** It reserves a million more, as a restore does. Asking for each further id would not do, since a registry need not answer for one that it has deleted. A repeated import reserves the same range.
 
-**Cost.** New ids have seven digits. The deleted schema is still not copied, so its events get no typed columns. A schema that Tarn had before the import can still hold such an id, which stays a known issue: to a second import it looks just like a version that was copied, and has since been deleted permanently.
+**Cost.** New ids have seven digits. The deleted schema is still not copied, so its events get no typed columns. A schema that Tarn had before the import can [still hold such an id](bug-import-misses-a-taken-unlisted-id.md).
 
 **Test.** `TestImportKeepsAPermanentlyDeletedVersionsIDFromNewSchemas`, in `test/schemas`.

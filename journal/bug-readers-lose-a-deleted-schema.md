@@ -10,4 +10,5 @@
 
 **Test.** `TestAReaderStillGetsAPermanentlyDeletedSchemaByItsID`.
 
-**Still open.** A subject that is named after no topic leaves no trace. Nothing would tell when to drop one, so permanent deletion would never give its room back. That was not built.
+**Subjects of no topic** were left out at first, since nothing told when to drop their trace. But the schema itself stays until `tarn limits free-schemas`, so the trace now stays exactly as long, and that command removes both.
+It costs the subject's 2 KiB of its owner's share until then. `TestAReaderStillGetsThePermanentlyDeletedSchemaOfASharedSubject` shows it.

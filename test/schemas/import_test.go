@@ -1,7 +1,6 @@
 package schemas
 
 import (
-	"errors"
 	"fmt"
 	"reflect"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // An importScene is two registries. Tarn's is secured.
@@ -131,9 +129,8 @@ func TestImportNoticesThatAPermanentlyDeletedVersionsIDIsTaken(t *testing.T) {
 	s.register(s.old, "undone", "int")
 	harness.Must(t, s.old.DeleteSchema(ctx, "undone", 1, sr.SoftDelete), s.old.DeleteSchema(ctx, "undone", 1, sr.HardDelete))
 
-	var verdict error
-	if s.tarn.Command("schema", "import", "--from", s.oldURL).Run() == nil {
-		verdict = errors.New("the import passed, and id 1 means another schema on Tarn")
+	said, err := s.tarn.Command("schema", "import", "--from", s.oldURL).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "the ids [1] are taken") {
+		t.Errorf("id 1 means another schema on Tarn; the import ended with %v, and said: %s", err, said)
 	}
-	knownbug.Shows(t, verdict)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // eraseSubject registers a schema and deletes it permanently. statusFor asks for it as a new reader of a topic.
@@ -56,9 +55,20 @@ func TestAReaderStillGetsAPermanentlyDeletedSchemaByItsID(t *testing.T) {
 }
 
 func TestAReaderStillGetsThePermanentlyDeletedSchemaOfASharedSubject(t *testing.T) {
-	var verdict error
-	if status := eraseSubject(t, tabletest.New(t, time.Minute), "shop.Order")("reader", "shop.Order"); status != http.StatusOK {
-		verdict = fmt.Errorf("a reader gets %d", status)
+	w := tabletest.New(t, time.Minute)
+	statusFor := eraseSubject(t, w, "shop.Order")
+	if reader, stranger := statusFor("reader", "shop.Order"), statusFor("stranger", "other"); reader != http.StatusOK || stranger != http.StatusNotFound {
+		t.Errorf("a reader gets %d, and a stranger %d", reader, stranger)
 	}
-	knownbug.Shows(t, verdict)
+
+	// Freeing the schema gives back all of the subject's room.
+	schemas := schema.New(schema.Config{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Logger: w.Logger})
+	purge, err := schemas.PlanPurge(t.Context(), schema.Selection{})
+	w.Must(err)
+	w.Must(schemas.Purge(t.Context(), purge))
+	left, err := schemas.Latest(t.Context())
+	w.Must(err)
+	if len(purge.Schemas) != 1 || len(left.Subjects()) != 0 {
+		t.Errorf("the schemas %v are freed, and %d subjects are left", purge.Schemas, len(left.Subjects()))
+	}
 }

@@ -53,9 +53,30 @@ func ImportSchemas(ctx context.Context, from, to *sr.Client) (added int, err err
 	}
 	before := len(present)
 	importer := schemaImporter{to: to, wanted: wanted, present: present, tried: map[versionKey]bool{}}
+	importer.errs = append(importer.errs, checkEarlierIDs(wanted, present))
 	importer.copyVersions(ctx)
 	importer.copyLevels(ctx, from)
 	return len(present) - before, errors.Join(append(importer.errs, ctx.Err())...)
+}
+
+// checkEarlierIDs fails if Tarn gave out ids before any import that the other registry does not list, since that may
+// have deleted them permanently. Once the two share a version, such ids may as well be from an earlier import.
+func checkEarlierIDs(wanted, present schemaVersions) error {
+	unlisted := map[int]bool{}
+	for key, v := range present {
+		if wanted[key].ID == v.ID {
+			return nil
+		}
+		unlisted[v.ID] = true
+	}
+	for _, v := range wanted {
+		delete(unlisted, v.ID)
+	}
+	if len(unlisted) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the ids %v are taken on Tarn, and the other registry does not list them. If it has deleted them permanently, "+
+		"copied events would be read by the wrong schemas: import into an empty Tarn. If it never had them, run this again", slices.Sorted(maps.Keys(unlisted)))
 }
 
 // beginImport also reserves the ids. Events carry that of a version which is refused, so no other schema may get it.

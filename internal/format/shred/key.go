@@ -181,7 +181,7 @@ func newKeyReader(l Layout, tree *column.Tree, vectors []column.Vector) (*keyRea
 }
 
 // ReadsKeys reports whether SetKey has any effect.
-func (s *Shredder) ReadsKeys() bool { return s.keys != nil }
+func (s *Shredder) ReadsKeys() bool { return s.keys != nil || s.sighted != nil }
 
 // SetKey gives the key and the KeySchemaHeader of the event whose value is shredded next.
 func (s *Shredder) SetKey(key, header []byte) {
@@ -189,17 +189,29 @@ func (s *Shredder) SetKey(key, header []byte) {
 		s.keys.key = key
 		s.keys.header = header
 	}
+	name, _ := keySchemaName(key, header)
+	if name == (SchemaName{}) || s.sighted == nil {
+		return
+	}
+	isOwn := s.keys != nil && s.keys.schemas[name] != nil
+	if !isOwn && !slices.Contains(s.foreignKeys, name) {
+		s.sighted.sightKey(name)
+	}
+}
+
+// keySchemaName returns the schema that a key names, if any, and what follows that name.
+func keySchemaName(key, header []byte) (_ SchemaName, body []byte) {
+	if name, size := parseSchemaName(header, true); size > 0 {
+		return name, key
+	}
+	name, size := parseSchemaName(key, false)
+	return name, key[size:]
 }
 
 // addKey replaces the null that a row has in the KeyColumn, if its key names a schema and fits it.
 func (s *Shredder) addKey(row *Row) {
 	k := s.keys
-	name, size := parseSchemaName(k.header, true)
-	body := k.key
-	if size == 0 {
-		name, size = parseSchemaName(k.key, false)
-		body = k.key[size:]
-	}
+	name, body := keySchemaName(k.key, k.header)
 	schema := k.schemas[name]
 	if schema == nil || k.key == nil {
 		return

@@ -32,6 +32,8 @@ type Layout struct {
 	Unframed []int `json:"unframed,omitempty"`
 	// Foreign are schemas that events have named, and that belong to other topics. They type no row.
 	Foreign []SchemaName `json:"foreign,omitempty"`
+	// ForeignKeys are schemas that keys have named, and that are not among Keys. Only consumers need them.
+	ForeignKeys []SchemaName `json:"foreign_keys,omitempty"`
 	// Misprints are the Protobuf schemas that may not be what their producers meant. Their rows have an error.
 	Misprints []int `json:"misprints,omitempty"`
 	// Aliases are further GUIDs by which events name schemas that have Plans, each with that schema's id.

@@ -59,6 +59,7 @@ func parseSchemaName(b []byte, inHeader bool) (name SchemaName, size int) {
 // A Sighted schema is one that events name, and that their table's layout lacks, or lacks a message of.
 type Sighted struct {
 	Name    SchemaName
+	ByKey   bool // a key named it, so it has no samples
 	samples []sample
 }
 
@@ -106,7 +107,14 @@ func messageOf(value, header []byte) []int {
 }
 
 // Schemas returns what v has sighted.
-func (v *Survey) Schemas() []*Sighted { return v.schemas }
+func (v *Survey) Schemas() []*Sighted { return slices.Concat(v.schemas, v.keySchemas) }
+
+func (v *Survey) sightKey(name SchemaName) {
+	isSame := func(other *Sighted) bool { return other.Name == name }
+	if len(v.keySchemas) < maxSightedSchemas && !slices.ContainsFunc(v.keySchemas, isSame) {
+		v.keySchemas = append(v.keySchemas, &Sighted{Name: name, ByKey: true})
+	}
+}
 
 // sight may be called on nil.
 func (v *Survey) sight(name SchemaName, value, header []byte) {

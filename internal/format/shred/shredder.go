@@ -54,6 +54,7 @@ type Shredder struct {
 	unframed    []int  // see framing.go
 	header      []byte // names the one of those that is being tried
 	foreign     []SchemaName
+	foreignKeys []SchemaName
 	misprints   []int
 	keys        *keyReader // nil if the layout has no schema for keys
 	survey      *Survey    // of members
@@ -175,6 +176,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		s.unframed = layout.Unframed[:min(len(layout.Unframed), MaxUnframed)]
 	}
 	s.foreign = layout.Foreign
+	s.foreignKeys = layout.ForeignKeys
 	s.misprints = layout.Misprints
 	s.members = newJSONMembers(layout)
 	s.unnamed = unnamedColumns(layout, s.members)

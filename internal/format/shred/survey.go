@@ -39,6 +39,7 @@ type Survey struct {
 	OnlySchemas bool
 
 	schemas     []*Sighted
+	keySchemas  []*Sighted // apart, since a key that is a number looks like a frame, and would crowd out the others
 	sampleBytes int
 
 	mismatches map[int]*tally // by the id of a column
@@ -52,7 +53,7 @@ type Survey struct {
 
 // Empty reports whether no member was left over, no schema sighted, and no column has mismatches to count.
 func (v *Survey) Empty() bool {
-	return len(v.root.members) == 0 && len(v.schemas) == 0 && len(v.outgrown) == 0 && !v.hasStrays()
+	return len(v.root.members) == 0 && len(v.schemas)+len(v.keySchemas) == 0 && len(v.outgrown) == 0 && !v.hasStrays()
 }
 
 // A sighting sums up the values that were seen at one path.

@@ -111,6 +111,7 @@ func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix st
 		}
 		// These type no row, but consumers need them to decode the events that name them.
 		inTable = append(inTable, table.Layout.Foreign...)
+		inTable = append(inTable, table.Layout.ForeignKeys...)
 	}
 	purge, err := schemas.PlanPurge(ctx, schema.Selection{User: user, SubjectPrefix: subjectPrefix, InTable: inTable})
 	return schemas, purge, err

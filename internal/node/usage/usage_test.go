@@ -27,6 +27,8 @@ func TestNoSchemaIsFreedThatATablesEventsName(t *testing.T) {
 		Version: 1,
 		Keys:    []shred.KeySchema{{ID: int(register("orders-key", "string"))}},
 		Foreign: []shred.SchemaName{{ID: int(register("orders-eu-value", "long"))}, {GUID: byGUID.GUID}},
+
+		ForeignKeys: []shred.SchemaName{{ID: int(register("orders-eu-key", "int"))}},
 	}))
 	w.Must(err)
 

@@ -54,7 +54,7 @@ func (s *Set) noteErased(e edit) {
 		return
 	}
 	subject.Erased = nil
-	if len(subject.Versions)+len(subject.Retired) == 0 {
+	if len(subject.Versions) == 0 && (len(subject.Retired) == 0 || subject.isShared()) {
 		return // it starts afresh
 	}
 

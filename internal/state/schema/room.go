@@ -166,6 +166,28 @@ func (r *Registry) Purge(ctx context.Context, p Purge) error {
 			return fmt.Errorf("removing schemas: %w", err)
 		}
 	}
+	return r.removeTraces(ctx)
+}
+
+// removeTraces removes the shared subjects that only told who may read schemas which are now gone.
+func (r *Registry) removeTraces(ctx context.Context) error {
+	for more := true; more; {
+		err := r.remove(ctx, func(s *Set) (keys []string, _ error) {
+			for name, subject := range s.subjects {
+				rest := *subject
+				rest.Retired = nil
+				isNeeded := slices.ContainsFunc(subject.Retired, func(id ID) bool { return s.byID[id] != nil })
+				if subject.isShared() && rest.empty() && !isNeeded && len(keys) < maxPurged {
+					keys = append(keys, subjectPrefix+name)
+				}
+			}
+			more = len(keys) == maxPurged
+			return keys, s.Damage()
+		})
+		if err != nil {
+			return fmt.Errorf("removing deleted subjects: %w", err)
+		}
+	}
 	return nil
 }
 
@@ -204,9 +226,9 @@ func (s *Set) schemasInUse(topics *topic.Set) map[ID]bool {
 	return ids
 }
 
-// Keeps reports whether a subject had a schema that the events of its topic may still name, however it was deleted.
+// Keeps reports whether a subject had a schema that events may still name, however it was deleted.
 func (r *Registry) Keeps(s *Subject, id ID) bool {
-	return slices.Contains(s.Retired, id) && !r.cfg.Topics.Current().Gone(s.Topic)
+	return slices.Contains(s.Retired, id) && (s.isShared() || !r.cfg.Topics.Current().Gone(s.Topic))
 }
 
 // schemas returns those of s's versions, and those that its topic's events may still name.

@@ -218,7 +218,7 @@ func (s *Set) demote(name string, numbers []int, owner topic.ID) (edit, error) {
 		if users := s.ReferencedBy(name, v.Number, Live); len(users) > 0 {
 			return edit{}, fmt.Errorf("%w: version %d of %s is used by the schemas %v", ErrReferenced, v.Number, name, users)
 		}
-		if v.State == Live && owner != (topic.ID{}) {
+		if v.State == Live && (owner != (topic.ID{}) || !namesATopic(name)) {
 			subject.Retired = append(slices.DeleteFunc(subject.Retired, func(id ID) bool { return id == v.ID }), v.ID)
 		}
 		v.State++

@@ -99,6 +99,7 @@ type Subject struct {
 
 	// Retired are the schemas that were deleted while the topic with this id
 	// existed. Its events may use them, so its table still gets their columns.
+	// Without a Topic, any topic's events may use them, until they are freed.
 	Retired []ID     `json:"retired,omitempty"`
 	Topic   topic.ID `json:"topic,omitzero"`
 
@@ -114,6 +115,9 @@ type Subject struct {
 func (s *Subject) empty() bool {
 	return len(s.Versions)+len(s.Retired) == 0 && s.Level == "" && s.Mode == ""
 }
+
+// isShared reports whether s was no topic's when it last lost a version.
+func (s *Subject) isShared() bool { return s.Topic == topic.ID{} }
 
 // hasHad reports whether a schema is a version of s, or is known to have been one.
 func (s *Subject) hasHad(id ID) bool {

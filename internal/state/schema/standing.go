@@ -45,6 +45,18 @@ func (r *Registry) foreign(s *Set, topicName string, old shred.Layout, sighted [
 	return foreign
 }
 
+// foreignKeys returns the schemas that a table's keys have named, and that it cannot read them by.
+func (s *Set) foreignKeys(old shred.Layout, sighted []*shred.Sighted) []shred.SchemaName {
+	names := slices.Clip(old.ForeignKeys)
+	for _, seen := range sighted {
+		isNew := seen.ByKey && s.named(seen.Name) != nil && !slices.Contains(names, seen.Name)
+		if isNew && len(names) < maxForeign {
+			names = append(names, seen.Name)
+		}
+	}
+	return names
+}
+
 // plannedForOthers returns the schemas of other topics that an earlier release has given a table.
 // One that is under no subject any more may have been the table's own, and stays.
 func (r *Registry) plannedForOthers(s *Set, topicName string, l shred.Layout) (ids []int) {
@@ -132,7 +144,7 @@ func (r *Registry) standingOf(subject, topicName string, topics *topic.Set) stan
 		return ownKey
 	case subject == topicName+valueSuffix:
 		return own
-	case strings.HasSuffix(subject, valueSuffix), strings.HasSuffix(subject, keySuffix):
+	case namesATopic(subject):
 		return others
 	case subject == topicName:
 		return own

@@ -45,19 +45,23 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 		owner = t.ID
 	}
 	s := r.Current()
+	foreignKeys := s.foreignKeys(old, sighted)
+	sighted = slices.DeleteFunc(slices.Clone(sighted), func(seen *shred.Sighted) bool { return seen.ByKey })
 	old = old.WithoutSchemas(r.plannedForOthers(s, topicName, old))
 	layout, err := r.evolveValues(s, topicName, owner, old, sighted)
 	if err != nil || !layout.Extra {
 		return layout, err
 	}
 	layout.Foreign = r.foreign(s, topicName, old, sighted)
+	layout.ForeignKeys = foreignKeys
 	layout.Aliases = s.aliases(layout, sighted)
 	layout.Unframed = s.unframed(topicName+valueSuffix, layout)
 	layout = r.withKeys(s, topicName, owner, layout, old.Version+1)
 	layout = layout.WithMisprints(s.misprints(layout, topicName+valueSuffix), old.Version+1)
 	isNewKey := func(k shred.KeySchema) bool { return layout.KnowsKey(k.ID) && !old.KnowsKey(k.ID) }
 	hasGrown := len(layout.Aliases) > len(old.Aliases) || slices.ContainsFunc(layout.Keys, isNewKey) || len(layout.Misprints) > len(old.Misprints)
-	if hasGrown || !slices.Equal(layout.Foreign, old.Foreign) || !slices.Equal(layout.Unframed, old.Unframed) {
+	hasOtherForeign := !slices.Equal(layout.Foreign, old.Foreign) || len(foreignKeys) > len(old.ForeignKeys)
+	if hasGrown || hasOtherForeign || !slices.Equal(layout.Unframed, old.Unframed) {
 		layout.Version = max(layout.Version, old.Version+1)
 	}
 	return layout, nil
@@ -317,13 +321,18 @@ func (s *Set) forTable(id ID, schema *Schema) shred.Schema {
 	return given
 }
 
+// namesATopic reports whether a subject can only be that of one topic's keys or values.
+func namesATopic(subject string) bool {
+	return strings.HasSuffix(subject, valueSuffix) || strings.HasSuffix(subject, keySuffix)
+}
+
 // owner returns the topic that a subject is named after, or the zero ID.
 func (r *Registry) owner(ctx context.Context, subject string) (topic.ID, error) {
 	if err := r.cfg.Topics.Sync(ctx); err != nil {
 		return topic.ID{}, err
 	}
 	names := []string{subject, subject[:max(strings.LastIndexByte(subject, '-'), 0)]}
-	if strings.HasSuffix(subject, valueSuffix) || strings.HasSuffix(subject, keySuffix) {
+	if namesATopic(subject) {
 		names = names[1:]
 	}
 	for _, name := range names {
