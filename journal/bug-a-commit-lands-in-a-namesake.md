@@ -17,10 +17,9 @@ A classic client may never notice the change, so its next heartbeat or commit be
 and went on naming partitions that it had passed to a second member. Its frontier never moves, so those passed for a namesake's.
 Now such a member is refused only while it holds a deleted topic and nothing of the new one, which ends when it lets go.
 After that, an old offset that its application keeps is taken, as for any lost partition. Test: `TestAnIncrementalMemberThatIsOlderThanItsTopicCommitsAllThatItHasRead`.
-That cost is a known issue, shown by `TestAnIncrementalMemberThatHasLetGoCommitsNoOldOffsetForANamesake`.
+That was [narrowed later](bug-a-cooperative-member-keeps-a-deleted-topic.md).
 
 **What is left.** A client that keeps its old position in memory reads the new topic from there, and no commit is involved. A consumer outside a group has no frontier.
 
 The same testing found that a cooperative librdkafka member keeps its partition, and so its old offset, through the rebalance. Its next commit is taken.
-No fix was tried: holding its frontier back until it lets go would refuse for good a member that never does.
-It is a known issue, shown by `TestACooperativeMemberCommitsNoOldOffsetForANamesake`.
+Holding its frontier back would refuse for good a member that never lets go, so it is now [made to](bug-a-cooperative-member-keeps-a-deleted-topic.md).

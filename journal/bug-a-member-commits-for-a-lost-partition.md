@@ -20,4 +20,4 @@ librdkafka's Python binding raised at such a map too. So a commit that also has 
 **Cost.** Each of librdkafka's commits reads its member's assignment, and one for a lost partition gets an error where Kafka gives none.
 
 **What is left.** Independent testing of the narrower rule ran such a map in a Python member that had become a standby. It has no partition of its own to name, so each commit failed: 19 in 10 s.
-To take them would put the owner's offset back, which is the first bug. No fix was tried. It is a known issue, shown by `TestAStandbyThatCommitsAllThatItHasReadIsNotRefused`.
+That has [its own fix](bug-a-standby-fails-every-commit.md).

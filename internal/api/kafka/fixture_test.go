@@ -66,7 +66,7 @@ func newFixture(t testing.TB, adjust ...func(*Config)) *fixture {
 	}
 	self := route.Broker{ID: 7, Host: "127.0.0.1", Port: int32(listener.Addr().(*net.TCPAddr).Port), Zone: "a"}
 	router := route.New(route.Config{Catalog: cat, Cluster: member, Topics: topics, Self: self, Logger: quiet})
-	groups := group.New(group.Config{Catalog: cat, Cluster: member, Topics: topics, Router: router, Transcript: &f.transcript, Logger: quiet})
+	groups := group.New(group.Config{Catalog: cat, Cluster: member, Topics: topics, Router: router, Reader: f.log, Transcript: &f.transcript, Logger: quiet})
 	var coordinating sync.WaitGroup
 	coordinating.Go(func() { groups.Run(t.Context()) })
 	t.Cleanup(coordinating.Wait)

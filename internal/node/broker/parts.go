@@ -163,7 +163,7 @@ func (p *parts) openStream(ctx context.Context) error {
 		return err
 	}
 	p.groups = group.New(group.Config{
-		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Router: p.router, Writer: p.writer,
+		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Router: p.router, Reader: p.reader, Writer: p.writer,
 		Transcript: p.recorder, Store: p.store, Limits: cfg.Limits, Retention: cfg.GroupRetention, Now: p.member.Clock, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	return nil

@@ -215,6 +215,13 @@ func TestGoldenFilesStillRead(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(must(unpack(packed)), granted) {
 		t.Errorf("the format of a member's grants has changed: %v", err)
 	}
+
+	member = membership.Member{ID: "m", Frontier: 9, Repeats: []membership.Committed{{Topic: topic.ID{1}, Index: 2, At: 10, Metadata: 7}}}
+	repeating := record{roster: &membership.Change{Members: []membership.Member{member}}}
+	packed, _, err = openChunk(golden.File(t, "chunk-repeats.v1", sealChunk(repeating.pack(), true)))
+	if err != nil || !reflect.DeepEqual(must(unpack(packed)), repeating) {
+		t.Errorf("the format of a member's repeats has changed: %v", err)
+	}
 }
 
 func FuzzRecord(f *testing.F) {

@@ -93,21 +93,12 @@ func partitionsIn(b *kbin.Reader) iter.Seq2[string, []int32] {
 // owesRebalance reports whether a classic consumer joined with a partition that has gone to nobody.
 // That is the first round of a cooperative rebalance. Only this member would ask for the second.
 func (r *Roster) owesRebalance(s *seat) bool {
-	b := kbin.Reader{Src: s.Metadata(r.Protocol)}
-	if version := b.Int16(); r.ProtocolType != consumerType || version < 1 {
-		return false
-	}
-	for n := b.ArrayLen(); n > 0 && b.Ok(); n-- {
-		b.UnsafeString() // a topic
-	}
-	b.NullableBytes() // the assignor's own data
-
 	type partition struct {
 		name  string
 		index int32
 	}
 	loose := map[partition]bool{}
-	for name, indexes := range partitionsIn(&b) {
+	for name, indexes := range r.owned(s) {
 		for _, index := range indexes {
 			loose[partition{name, index}] = true
 		}

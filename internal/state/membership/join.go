@@ -192,6 +192,7 @@ func (r *Roster) restart(now time.Time, ticket Ticket, s *seat, j Join) {
 func (s *seat) update(m Member) {
 	m.ID, m.InstanceID, m.Assignment = s.ID, s.InstanceID, s.Assignment
 	m.Frontier = s.Frontier
+	m.Repeats = s.Repeats
 	s.Member = m
 }
 

@@ -122,7 +122,7 @@ type Sync struct {
 	Caller
 	ProtocolType, Protocol string // empty if the client does not say
 	Assignments            map[string][]byte
-	Frontier               topic.Cell // of the topics as they are now
+	Topics                 *topic.Set // as they are now, if they are known
 }
 
 // Sync gives ticket exactly one reply, now or later.
@@ -147,8 +147,7 @@ func (r *Roster) Sync(now time.Time, ticket Ticket, req Sync) {
 	} else if s.ID == r.Leader {
 		r.Phase = Stable
 		for _, s := range r.sorted() {
-			s.Assignment = req.Assignments[s.ID]
-			s.Frontier = req.Frontier
+			r.assign(s, req.Assignments[s.ID], req.Topics)
 			r.deliver(now, s)
 		}
 	}

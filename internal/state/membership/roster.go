@@ -67,6 +67,8 @@ type Member struct {
 	Silence time.Duration `json:"Silence,omitempty"`
 	// Frontier is that of the topics when it got its Assignment, or joined an incremental group. Zero says nothing.
 	Frontier topic.Cell `json:"Frontier,omitempty"`
+	// Repeats are the commits that it goes on making for partitions that it has lost, in the order of those.
+	Repeats []Committed `json:"Repeats,omitempty"`
 
 	Protocols  []Protocol                 `json:"Protocols,omitempty"`  // in a classic group
 	Assignment []byte                     `json:"Assignment,omitempty"` // in a classic group

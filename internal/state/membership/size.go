@@ -7,6 +7,7 @@ const (
 	stringCost     = 16
 	topicCost      = 64
 	partitionCost  = 4
+	repeatCost     = 40
 )
 
 // maxBarredBytes bounds a member's Barred, which is not charged for: a user who is near
@@ -28,7 +29,7 @@ func (m *Member) bytes() int {
 	for _, p := range m.Protocols {
 		bytes += len(p.Name) + len(p.Metadata)
 	}
-	bytes += stringsBytes(m.Topics)
+	bytes += stringsBytes(m.Topics) + repeatCost*len(m.Repeats)
 	bytes += m.Target.bytes() + m.Assigned.bytes() + m.Revoking.bytes()
 	for _, grant := range m.Granted {
 		bytes += grant.Partitions.bytes()
@@ -66,7 +67,7 @@ func (r *Roster) JoinGrowth(j Join) Growth {
 	if s == nil {
 		return Growth{More: size, Each: size}
 	}
-	return Growth{More: size + len(s.Assignment) - s.Member.bytes(), Each: size}
+	return Growth{More: size + len(s.Assignment) + repeatCost*len(s.Repeats) - s.Member.bytes(), Each: size}
 }
 
 // SyncGrowth is the most that Sync would add.

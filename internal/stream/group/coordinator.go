@@ -32,6 +32,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -65,6 +66,10 @@ type Config struct {
 	Topics  *topic.Registry
 	Router  Router
 	Limits  *limit.Guard
+	// Reader tells where partitions end.
+	Reader interface {
+		ListOffsets(context.Context, []read.Seek)
+	}
 	// Writer, if any, writes the OffsetsTopic.
 	Writer interface{ Submit(*ingest.Request) }
 	// Transcript, if any, is what some commits wait for. See durable.go.

@@ -78,6 +78,7 @@ type group struct {
 
 	durability durability
 	seeks      seekRun
+	authors    authors
 
 	user       string       // whom the group is charged to
 	allowed    int64        // its last weight, and the growth that has been admitted since
@@ -351,5 +352,6 @@ func (g *group) forget(batch []*call, cause error) {
 	g.topics = nil
 	g.due = time.Time{}
 	g.seeks = seekRun{}
+	g.authors = authors{} // the last of their commits may not be stored
 	g.deleting = false
 }

@@ -18,11 +18,16 @@ import (
 
 // shareOut makes a classic group of consumers, each with some partitions of "t".
 func (w *world) shareOut(b *broker, shares ...[]int32) []membership.Caller {
-	members := make([]membership.Caller, len(shares))
+	return w.shareAmong(b, make([]membership.Caller, len(shares)), shares...)
+}
+
+// shareAmong takes members into their next generation.
+func (w *world) shareAmong(b *broker, members []membership.Caller, shares ...[]int32) []membership.Caller {
+	must(0, b.Renew(w.Context(), "g"))
 	var wg sync.WaitGroup
 	for i := range members {
 		wg.Go(func() {
-			join := joinAs("")
+			join := joinAs(members[i].MemberID)
 			join.ProtocolType = "consumer"
 			join.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{Topics: []string{"t"}}).AppendTo(nil)
 			joined := b.Join(w.Context(), "g", join)
@@ -96,9 +101,11 @@ func TestAMemberOfAnIncrementalGroupCommitsForAPartitionUntilAnotherHasIt(t *tes
 			callers[id], held[id] = membership.Caller{MemberID: id, Generation: resp.Epoch}, resp.Assigned
 			time.Sleep(2 * time.Second)
 		}
+		var next groupstore.Offset // a repeat would be confirmed
 		refusals := func() (n int) {
+			next.At++
 			for index := range int32(4) {
-				if err := must(b.Commit(w.Context(), "g", conn, callers["a"], []Offset{{Partition: Partition{"t", index}}}))[0]; err != nil {
+				if err := must(b.Commit(w.Context(), "g", conn, callers["a"], []Offset{{Partition{"t", index}, next}}))[0]; err != nil {
 					w.expectOutcome(err, kerr.StaleMemberEpoch)
 					n++
 				}
@@ -205,25 +212,39 @@ func TestAnIncrementalMemberThatIsOlderThanItsTopicCommitsAllThatItHasRead(t *te
 }
 
 func TestACooperativeMemberCommitsNoOldOffsetForANamesake(t *testing.T) {
-	var verdict error
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
 		member := w.shareOut(b, []int32{0})[0]
 		w.remake("t")
+		w.events = 200
 		w.expectOutcome(w.try(b, member, 100), kerr.RebalanceInProgress)
 
-		join := joinAs(member.MemberID)
-		join.ProtocolType = "consumer"
-		owned := []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: "t", Partitions: []int32{0}}}
-		join.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{Version: 1, Topics: []string{"t"}, OwnedPartitions: owned}).AppendTo(nil)
-		member.Generation = b.Join(w.Context(), "g", join).Generation
-		share := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: "t", Partitions: []int32{0}}}}
-		w.expectOutcome(b.Sync(w.Context(), "g", membership.Sync{Caller: member, Assignments: map[string][]byte{member.MemberID: share.AppendTo(nil)}}).Err, nil)
-		if w.try(b, member, 100) == nil && must(b.Fetch(w.Context(), "g", []Partition{t0}))[0].At == 100 {
-			verdict = errors.New("the group has offset 100 for the new, empty topic")
+		// As the leader, it gives itself the partition in each round.
+		rejoin := func(holds ...int32) (topics int) {
+			join := joinAs(member.MemberID)
+			join.ProtocolType = "consumer"
+			owned := []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: "t", Partitions: holds}}
+			metadata := kmsg.ConsumerMemberMetadata{Version: 1, Topics: []string{"t"}, OwnedPartitions: owned}
+			join.Protocols = []membership.Protocol{{Name: "cooperative-sticky", Metadata: metadata.AppendTo(nil)}, {Name: "p"}}
+			member.Generation = b.Join(w.Context(), "g", join).Generation
+			share := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: "t", Partitions: []int32{0}}}}
+			synced := b.Sync(w.Context(), "g", membership.Sync{Caller: member, Assignments: map[string][]byte{member.MemberID: share.AppendTo(nil)}})
+			w.expectOutcome(synced.Err, nil)
+			must(0, share.ReadFrom(synced.Assignment))
+			return len(share.Topics)
 		}
+		for range 2 { // the first reply may be lost
+			if rejoin(0) != 0 {
+				w.Fatal("it keeps the partition, and so its position in the deleted topic")
+			}
+			w.expectOutcome(w.try(b, member, 100), kerr.RebalanceInProgress)
+			w.expect(b, -1)
+		}
+		if rejoin() != 1 || rejoin(0) != 1 {
+			w.Fatal("it has let go, and does not get the new topic for good")
+		}
+		w.expectOutcome(w.try(b, member, 3), nil)
 	})
-	knownbug.Shows(t, verdict)
 }
 
 // librdkafka says what it holds only when that changes, and it never took a topic that it could not look up.
@@ -274,7 +295,6 @@ func TestAStaticMemberThatRestartsBetweenTwoCooperativeRoundsBeginsTheSecond(t *
 }
 
 func TestAStandbyThatCommitsAllThatItHasReadIsNotRefused(t *testing.T) {
-	var verdict error
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
 		b.onlyIfHeld = true
@@ -282,15 +302,41 @@ func TestAStandbyThatCommitsAllThatItHasReadIsNotRefused(t *testing.T) {
 		standby, owner := members[0], members[1]
 		w.commit(b, owner, 80)
 		// This one would not even move the offset.
-		if verdict = w.try(b, standby, 80); verdict != nil {
-			w.expectOutcome(verdict, kerr.RebalanceInProgress)
-		}
+		w.expectOutcome(w.try(b, standby, 80), nil)
+		w.commit(b, owner, 90)
+		w.expectOutcome(w.try(b, standby, 80), nil)
+		w.expect(b, 90)
 	})
-	knownbug.Shows(t, verdict)
+}
+
+func TestARepeatedCommitForALostPartitionIsConfirmedAndUndoesNothing(t *testing.T) {
+	for _, onlyIfHeld := range []bool{false, true} {
+		simulate(t, func(w *world) {
+			b := w.start(sighted)
+			b.onlyIfHeld = onlyIfHeld
+			members := w.shareOut(b, []int32{0}, nil)
+			w.commit(b, members[0], 10)
+			w.shareAmong(b, members, nil, []int32{0})
+			w.commit(b, members[1], 80)
+			w.expectOutcome(w.try(b, members[0], 10), nil)
+			w.expect(b, 80)
+
+			w.shareAmong(b, members, nil, []int32{0})
+			b.kill()
+			b = w.start(sighted)
+			b.onlyIfHeld = onlyIfHeld
+			w.commit(b, members[0], 10)
+			w.expect(b, 80)
+
+			// With the partition back, it is a rewind.
+			w.shareAmong(b, members, []int32{0}, nil)
+			w.commit(b, members[0], 10)
+			w.expect(b, 10)
+		})
+	}
 }
 
 func TestAnIncrementalMemberThatHasLetGoCommitsNoOldOffsetForANamesake(t *testing.T) {
-	var verdict error
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
 		conn, member := b.connect(), membership.Caller{MemberID: "a"}
@@ -309,8 +355,28 @@ func TestAnIncrementalMemberThatHasLetGoCommitsNoOldOffsetForANamesake(t *testin
 		if len(reply.Assigned[old]) > 0 {
 			w.Fatalf("it still holds the deleted topic: %v", reply.Assigned)
 		}
-		if w.try(b, member, 100) == nil && must(b.Fetch(w.Context(), "g", []Partition{t0}))[0].At == 100 {
-			verdict = errors.New("the group has offset 100 for the new, empty topic")
+		w.expectOutcome(w.try(b, member, 100), kerr.UnknownTopicOrPartition)
+		w.expect(b, -1)
+
+		w.events = 100 // and it has read them
+		w.expectOutcome(w.try(b, member, 100), nil)
+		w.expect(b, 100)
+	})
+}
+
+// Its application has yet to read the new topic. One that had read it as far would send the same.
+func TestAnApplicationCommitsNoOldOffsetForANamesakeThatIsAsLong(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		members := w.shareOut(b, []int32{0})
+		w.commit(b, members[0], 100)
+		w.remake("t")
+		w.shareAmong(b, members, []int32{0})
+		w.expectOutcome(w.try(b, members[0], 100), kerr.UnknownTopicOrPartition)
+		w.events = 200
+		if w.try(b, members[0], 100) == nil {
+			verdict = errors.New("the group has offset 100 for a topic that it has not read")
 		}
 	})
 	knownbug.Shows(t, verdict)

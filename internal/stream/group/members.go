@@ -35,7 +35,7 @@ func (c *Coordinator) Sync(ctx context.Context, name string, sync membership.Syn
 		k.stale = always // their topics may be brand new
 	}
 	return c.await(ctx, name, k, growth, func(g *group, now time.Time, t membership.Ticket) {
-		sync.Frontier = g.topics.Frontier()
+		sync.Topics = g.topics
 		g.Roster.Sync(now, t, sync)
 	})
 }

@@ -68,6 +68,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		})
 	}
 	var errs []error
+	var stored []Offset
 	var seek, hurried bool
 	var decidedBy *topic.Set
 	k := &call{stale: unknown, run: func(g *group, now time.Time) error {
@@ -77,8 +78,12 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		if err := g.makeRoomForOffsets(limit.ClientOf(ctx), commit.Offsets); err != nil {
 			return errors.Join(kerr.InvalidCommitOffsetSize, err)
 		}
+		leftOver, err := g.leftOver(ctx, &commit)
+		if err != nil {
+			return err
+		}
 		onlySteps := g.onlySteps(&commit)
-		errs, seek = g.applyCommit(now, &commit)
+		stored, errs, seek = g.applyCommit(now, &commit, leftOver)
 		hurried = commit.InTurn && onlySteps || seek
 		decidedBy = g.topics
 		return nil
@@ -97,7 +102,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 			errs[i] = kerr.UnknownTopicOrPartition
 		}
 	}
-	c.publish(name, commit.Offsets, errs)
+	c.publish(name, stored, errs)
 	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, note: k.note, hurried: hurried, deadline: commit.deadline()}, nil
 }
 
@@ -123,15 +128,16 @@ func (g *group) admitCommit(now time.Time, commit *Commit) error {
 	return g.mayCommit(now, commit.Caller, commit.Offsets)
 }
 
-// applyCommit sets the offsets in memory. It returns an outcome for each, and whether the commit is a seek.
-func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek bool) {
+// applyCommit sets the offsets in memory. It returns what it has set, an outcome for each, and whether the commit is a seek.
+func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partition]bool) (stored []Offset, errs []error, seek bool) {
 	if !commit.fromOutside() {
 		g.c.order.note(g.requestsOf(commit.MemberID, commits), use{commit.Connection.number, now})
 	}
 	g.noteChange(now, commit.Connection, stream{group: g.name, kind: commits})
 	g.Roster.NoticeTopics(now, commit.MemberID, g.topics)
-	unheld, taken := g.strays(commit)
+	unheld, taken, refusable := g.strays(commit)
 	g.c.metrics.offsets.Add(float64(len(commit.Offsets)))
+	stored = slices.Clone(commit.Offsets)
 	errs = make([]error, len(commit.Offsets))
 	for i, o := range commit.Offsets {
 		p, ok := o.resolve(g.topics)
@@ -140,13 +146,24 @@ func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek b
 			continue
 		}
 		errs[i] = g.Roster.CheckNamesake(commit.MemberID, g.topics, g.topics.ByID(p.Topic))
+		if errs[i] == nil && leftOver[o.Partition] {
+			errs[i] = kerr.UnknownTopicOrPartition
+		}
 		if errs[i] != nil {
+			g.noteAuthor(commit.MemberID, groupstore.Partition{Index: p.Index}, o)
 			continue
 		}
 		m := moveOf(g.Offsets, p, o.At)
 		// While partitions move, one may have had another owner who has left again.
 		moving := m == back && g.Roster.Phase != membership.Stable && unheld.Has(p.Topic, p.Index)
-		if moving || taken.Has(p.Topic, p.Index) {
+		lost := moving || taken.Has(p.Topic, p.Index)
+		if lost && g.noteRepeat(commit.MemberID, p, o) {
+			// It waits for the bucket to have what has taken its place.
+			stored[i].Offset, _ = g.Offsets.Get(p)
+			g.willCommit(p, stored[i].Offset)
+			continue
+		}
+		if lost && refusable {
 			errs[i] = g.Roster.ErrLost()
 			continue
 		}
@@ -160,10 +177,11 @@ func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek b
 			g.noteOutsidersMove(p, m, commit.Connection)
 			continue
 		}
+		g.noteAuthor(commit.MemberID, p, o)
 		seek = g.noteSeek(now, commit, p, m)
 		g.noteMembersMove(p, m, seek)
 	}
-	return errs, seek
+	return stored, errs, seek
 }
 
 func (g *group) makeRoomForOffsets(client limit.Client, offsets []Offset) error {
@@ -188,17 +206,15 @@ func (g *group) mayCommit(now time.Time, who membership.Caller, offsets []Offset
 }
 
 // strays returns the partitions of a commit that its member does not hold, and those of them that another does.
-func (g *group) strays(commit *Commit) (unheld, taken membership.Partitions) {
-	if commit.fromOutside() || !commit.OnlyIfHeld {
-		return nil, nil
+func (g *group) strays(commit *Commit) (unheld, taken membership.Partitions, refusable bool) {
+	if commit.fromOutside() {
+		return nil, nil, false
 	}
 	named := g.partitionsOf(commit.Offsets)
 	unheld, taken = g.Roster.Strays(commit.MemberID, g.topics, named)
-	// Some applications commit all that they have ever read. A refusal would fail each of their commits from now on.
-	if !maps.EqualFunc(named, unheld, slices.Equal) {
-		return nil, nil
-	}
-	return unheld, taken
+	// An application that commits all that it has read may have lost a partition before it committed that far.
+	// A refusal would fail each of its commits from now on.
+	return unheld, taken, commit.OnlyIfHeld && maps.EqualFunc(named, unheld, slices.Equal)
 }
 
 func (g *group) partitionsOf(offsets []Offset) membership.Partitions {

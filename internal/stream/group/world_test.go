@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
@@ -20,6 +21,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -32,6 +34,7 @@ type world struct {
 	topics  *topic.Registry
 	brokers []*broker
 	clock   func() time.Time
+	events  int64        // in each partition
 	limits  *limit.Guard // of the next broker
 
 	transcript Transcript     // likewise
@@ -105,6 +108,7 @@ func (w *world) start(sight sight) *broker {
 	routing := route.Config{Catalog: link, Cluster: c, Topics: topics, Self: route.Broker{ID: int32(id)}, Logger: log}
 	router := route.New(routing)
 	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router, new(atomic.Pointer[time.Time])}, Limits: w.limits, Retention: time.Hour, Now: w.clock, Logger: log}
+	cfg.Reader = w
 	cfg.Transcript = w.transcript
 	cfg.Store = w.noteStore
 
@@ -127,6 +131,13 @@ func (w *world) start(sight sight) *broker {
 	w.brokers = append(w.brokers, b)
 	time.Sleep(time.Second)
 	return b
+}
+
+// ListOffsets tells where partitions end.
+func (w *world) ListOffsets(_ context.Context, seeks []read.Seek) {
+	for i := range seeks {
+		seeks[i].Offset = record.Offset(w.events)
+	}
 }
 
 // coordinator asks b where the group is.
