@@ -19,7 +19,7 @@ accepts no loss, and commits only an index with exactly the snapshot's files. It
 On real processes under load, all index objects were deleted three times, with DeleteRecords in between and compactors killed and paused. No event was lost, and no start fell.
 
 **Cost.** The audit makes up to two more GETs for a table, within the same rate. While it rebuilds, a compactor holds that table's index and list of files, which `--memory-mib` does not count.
-A damaged page that no commit reads waits for scrubbing, by default up to half an hour.
+Pages [joined the audit later](bug-lost-index-page-is-not-rebuilt.md).
 
 **Still open** if the snapshot is lost at the same time. Nothing then says which of the folder's files are the table's, and the sweep may have listed any other, so a repair copies every file.
 That is not started unattended: it would choose among rival files by one listing, and rewrite the only copy of the whole table outside `--memory-mib`. Test: `TestATableGoesOnAfterItsIndexAndItsSnapshotAreLostTogether`.

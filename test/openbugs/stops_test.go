@@ -6,10 +6,6 @@ func TestConsumersAndDeletionsGoOnWhenAnOutsideEtcdIsFull(t *testing.T) {
 	play(t, "operator/full_etcd_groups.py")
 }
 
-func TestARunningCompactorRebuildsALostIndexPage(t *testing.T) {
-	play(t, "operator/lost_page_cached.py")
-}
-
 func TestKafkaPythonOutlivesACatalogOutageOfASecuredCluster(t *testing.T) {
 	play(t, "secured/kafka-python-dies-at-an-unanswered-login")
 }

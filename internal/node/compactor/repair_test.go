@@ -124,6 +124,34 @@ func TestAnIndexThatIsAwayOrSlowForAMomentIsNotRebuilt(t *testing.T) {
 }
 
 // No commit meets this damage: the table is idle, and its compactor has the objects in its cache.
+func TestARunningCompactorRebuildsALostIndexPage(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		ctx := s.t.Context()
+		wide := s.create("wide", 700, nil)
+		s.start("x")
+		var pages []string
+		readIndex := func() error {
+			return index.NewReader(s.store, 1<<20).Objects(ctx, s.table(wide).Root, func(object string) {
+				if strings.HasSuffix(object, ".page") {
+					pages = append(pages, object)
+				}
+			})
+		}
+		for len(pages) == 0 {
+			s.flow(20*time.Second, wide)
+			s.caughtUp(time.Minute, wide)
+			s.must(readIndex())
+		}
+		s.must(s.store.Delete(ctx, pages[len(pages)-1]))
+
+		time.Sleep(time.Minute)
+		if err := readIndex(); err != nil {
+			s.t.Fatalf("a minute after the loss, a broker gets: %v", err)
+		}
+		s.checkTable(wide, s.table(wide).Root, audited{})
+	})
+}
+
 func TestTheIndexOfAnIdleTableIsRebuiltToo(t *testing.T) {
 	for _, kind := range []string{".head", ".starts", ".page"} {
 		t.Run(kind, func(t *testing.T) {

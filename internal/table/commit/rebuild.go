@@ -108,23 +108,6 @@ func (c *Committer) suspectIndex(t *topic.Topic, err error) {
 	}
 }
 
-// auditIndex reads the head and the starts past the cache, which would hide their loss
-// from the Committer while brokers fail on it. The pages are left to scrubbing.
-func (c *Committer) auditIndex(ctx context.Context, t *topic.Topic, root *index.Root, pace func(bytes int64) error) error {
-	objects := len(root.Objects())
-	if objects == 0 {
-		return nil
-	}
-	if err := pace(int64(objects) * auditRequestBytes); err != nil {
-		return err
-	}
-	reader := index.NewReader(c.Store, auditBytesPerSecond)
-	_, headErr := reader.Chains(ctx, root)
-	_, startsErr := reader.Starts(ctx, root)
-	c.suspectIndex(t, errors.Join(headErr, startsErr))
-	return nil
-}
-
 // audit checks the Iceberg metadata of the Committer's tables, round after
 // round, until ctx ends.
 func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
@@ -138,6 +121,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 		}
 		return nil
 	}
+	indexes := indexAudit{Committer: c, pace: pace, unread: map[topic.ID][]*index.Node{}}
 	check := func(t *topic.Topic, withIndex bool) error {
 		// For metadata.json and the list.
 		if err := pace(2 * auditRequestBytes); err != nil {
@@ -148,7 +132,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 			return err
 		}
 		if withIndex {
-			if err := c.auditIndex(ctx, t, roots[0], pace); err != nil {
+			if err := indexes.check(ctx, t, roots[0]); err != nil {
 				return err
 			}
 		}
@@ -156,7 +140,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 	}
 	// The second check reads the root anew: what an old root named may rightly be gone.
 	confirm := func(t *topic.Topic) {
-		if err := check(t, true); errors.Is(err, snapshot.ErrDamaged) {
+		if err := check(t, false); errors.Is(err, snapshot.ErrDamaged) {
 			select {
 			case findings <- finding{t.ID, err}:
 			case <-ctx.Done():
@@ -183,6 +167,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 		})
 	})
 	for backoff.Sleep(ctx, auditEvery) == nil {
+		indexes.forgetOthers()
 		for _, t := range c.Topics.Current().All() {
 			if !c.Owns(t) {
 				continue
