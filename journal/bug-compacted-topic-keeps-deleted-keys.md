@@ -11,5 +11,13 @@ That alone failed a second test: 20 large updates of one key beside 800 tombston
 
 **Test.** `TestACompactedTopicShrinksWhenMostKeysAreDeleted`.
 
-**Still open.** A few tombstones for values far above the average begin no pass. The index knows no single row's size.
-A pass after any new row would end that, and with it the meaning of `min.cleanable.dirty.ratio`. Each pass could instead record how few rows hold half of the bytes. Neither was built.
+## A few tombstones for very large values
+
+Those still began no pass, ever. New rows now count against the files with the largest rows first. The index knows no single row's size, so that misses large values among small ones.
+For those, a pass begins after six hours if the new rows could supersede two thirds of the bytes at `max.message.bytes` each.
+
+**Cost.** A band that gets few writes can have four more passes a day. They read it whole, and rewrite only what changes.
+
+**Tests.** `TestACompactedTopicShrinksWhenItsFewLargeValuesAreDeleted` and `TestLargeValuesAmongSmallOnesAreDeletedWithinADay`.
+
+**Still open** for those six hours: `TestLargeValuesAmongSmallOnesAreDeletedSoon`. A pass after any new row would end that, and with it the meaning of `min.cleanable.dirty.ratio`. Each pass could instead record how few rows hold half of the bytes. Neither was built.

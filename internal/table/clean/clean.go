@@ -20,6 +20,7 @@
 package clean
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -33,6 +34,9 @@ const (
 	eagerBytes = 32 << 20
 	// worstCaseWeight turns two thirds into the default dirty ratio.
 	worstCaseWeight = 0.75
+	// doubtfulWait is how long dirty rows wait that are worth a pass only if they delete the largest
+	// values that the topic allows. The index knows no single row's size.
+	doubtfulWait = 6 * time.Hour
 	// readerSlack is how long a broker may go on serving a row that has left the table.
 	readerSlack = topic.CompactedFreshness
 )
@@ -138,16 +142,40 @@ func (p Policy) isDue(clean, dirty []*index.Node) (due, pending bool) {
 	if waited >= p.Config.MaxCompactionLag() {
 		return true, true
 	}
-	// A tombstone is small beside what it deletes, so a dirty row counts for at least an average clean one.
-	replacedBytes := float64(cleanBytes) * float64(min(dirtyRows, cleanRows)) / float64(max(cleanRows, 1))
+	// A tombstone is small beside what it deletes, so dirty rows count for at least as many clean ones.
+	replacedBytes := heaviest(clean, dirtyRows)
 	share := max(float64(dirtyBytes), replacedBytes) / float64(dirtyBytes+cleanBytes)
 	// Both may be dead: some rows may be tombstones, and the bytes those of one key. At the default, a third must be live.
 	share = max(share, worstCaseWeight*(float64(dirtyBytes)+replacedBytes)/float64(dirtyBytes+cleanBytes))
 	share = max(share, float64(dirtyRows)/float64(dirtyRows+cleanRows))
-	if share < p.Config.DirtyRatio() {
-		return false, p.Config.MaxCompactionLag() != topic.Forever
+	if share >= p.Config.DirtyRatio() {
+		return waited >= p.Wait || dirtyBytes >= eagerBytes, true
 	}
-	return waited >= p.Wait || dirtyBytes >= eagerBytes, true
+	mostReplaced := min(float64(cleanBytes), float64(dirtyRows)*float64(p.Config.MaxBatchBytes()))
+	if worstCaseWeight*(float64(dirtyBytes)+mostReplaced) >= p.Config.DirtyRatio()*float64(dirtyBytes+cleanBytes) {
+		return waited >= doubtfulWait, true
+	}
+	return false, p.Config.MaxCompactionLag() != topic.Forever
+}
+
+// heaviest returns the bytes of so many rows, taken from the files whose average row is the largest.
+func heaviest(files []*index.Node, rows int64) (bytes float64) {
+	type weight struct {
+		rows     int64
+		rowBytes float64
+	}
+	weights := make([]weight, len(files))
+	for i, f := range files {
+		n := f.Rows()
+		weights[i] = weight{n, float64(f.Size) / float64(max(n, 1))}
+	}
+	slices.SortFunc(weights, func(a, b weight) int { return cmp.Compare(b.rowBytes, a.rowBytes) })
+	for _, w := range weights {
+		taken := min(rows, w.rows)
+		bytes += float64(taken) * w.rowBytes
+		rows -= taken
+	}
+	return bytes
 }
 
 func total(files []*index.Node) (bytes, rows int64) {

@@ -33,8 +33,27 @@ func TestACompactedTopicShrinksWhenMostKeysAreDeleted(t *testing.T) {
 }
 
 func TestACompactedTopicShrinksWhenItsFewLargeValuesAreDeleted(t *testing.T) {
-	var verdict error
 	if !isDueAfterAnHour(fileOf(10, 10), fileOf(10, 1<<20), fileOf(10_000, 10)) {
+		t.Error("no pass is due, though ten tombstones may delete 99% of the bytes")
+	}
+}
+
+func TestLargeValuesAmongSmallOnesAreDeletedWithinADay(t *testing.T) {
+	isDue := func(clean *index.Node) bool {
+		due, _ := Policy{Now: time.UnixMilli(0).Add(24 * time.Hour)}.isDue([]*index.Node{clean}, []*index.Node{fileOf(10, 10)})
+		return due
+	}
+	if !isDue(fileOf(10_000, 1<<10)) {
+		t.Error("no pass is due, though ten tombstones may delete nearly all of 10 MB")
+	}
+	if isDue(fileOf(100_000, 1<<10)) {
+		t.Error("a pass is due, though ten tombstones can delete only a tenth of 100 MB")
+	}
+}
+
+func TestLargeValuesAmongSmallOnesAreDeletedSoon(t *testing.T) {
+	var verdict error
+	if !isDueAfterAnHour(fileOf(10, 10), fileOf(10_000, 1<<10)) {
 		verdict = errors.New("no pass is due, though ten tombstones may delete 99% of the bytes")
 	}
 	knownbug.Shows(t, verdict)
