@@ -24,8 +24,8 @@ enough for several elections. Writes have stopped long before it ends.
 Stock clients treat `SASL_AUTHENTICATION_FAILED` and the authorization errors as final. Had a broker failed closed with those, a
 catalog outage of a minute would have ended every producer in the company. So "cannot tell" is a third outcome, `ErrStale`, and on
 the Kafka port it is a closed connection with no reply. For the same reason no login is refused before the catalog has been asked: a
-user made through one broker logs in at another a millisecond later. ACLs are not confirmed like that, since a refused producer
-would then cost a catalog read for each request.
+user made through one broker logs in at another a millisecond later. ACLs were at first not confirmed like that, since a refused producer
+would then cost a catalog read for each request. [Now they are](bug-a-cut-off-broker-denies-a-new-right.md).
 
 ## What we missed at first
 

@@ -111,6 +111,7 @@ func (g *Router) serve(w http.ResponseWriter, r *http.Request, caller Caller, h 
 		return
 	}
 	reply := &checkedReply{ResponseWriter: w, warrant: caller.warrant, before: w.Header().Clone(), refuse: func(err error) { g.turnAway(w, err) }}
+	reply.confirmRefusals = func() error { return caller.warrant.ConfirmRefusals(r.Context()) }
 	h.ServeHTTP(reply, r.WithContext(caller.warrant.Guard(ctx)))
 	reply.finish()
 }
@@ -196,6 +197,15 @@ func (g *Router) admit(r *http.Request, rule Rule) (Caller, error) {
 	warrant, err := session.Warrant()
 	if err != nil {
 		return nobody, err
+	}
+	if !rule.allows(warrant.Rights(), r) {
+		// This node may not have heard of a grant.
+		if _, err := warrant.Confirm(r.Context()); err != nil {
+			return nobody, err
+		}
+		if err := warrant.Renew(); err != nil {
+			return nobody, err
+		}
 	}
 	if !rule.allows(warrant.Rights(), r) {
 		return nobody, forbidden{fmt.Errorf("user %s may not do this; it needs %s", session.User(), rule.text)}

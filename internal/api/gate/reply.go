@@ -15,6 +15,8 @@ type checkedReply struct {
 	refuse  func(error)
 	before  http.Header // as the handler found them
 
+	confirmRefusals func() error
+
 	receipt bool // see Receipt
 	begun   bool
 	refused bool  // in place of the handler's reply
@@ -33,7 +35,11 @@ func (w *checkedReply) check() error {
 	if w.err != nil || w.receipt {
 		return w.err
 	}
-	w.err = w.warrant.Check()
+	return w.proceedUnless(w.warrant.Check())
+}
+
+func (w *checkedReply) proceedUnless(err error) error {
+	w.err = err
 	if w.err != nil && !w.begun {
 		clear(w.Header())
 		maps.Copy(w.Header(), w.before)
@@ -45,6 +51,13 @@ func (w *checkedReply) check() error {
 }
 
 func (w *checkedReply) WriteHeader(status int) {
+	// A handler says "not found" of some things that it hides.
+	denies := status == http.StatusForbidden || status == http.StatusNotFound && w.warrant.HasRefused()
+	if denies && !w.begun {
+		if err := w.confirmRefusals(); err != nil {
+			_ = w.proceedUnless(err) // which answers
+		}
+	}
 	if w.check() == nil {
 		w.ResponseWriter.WriteHeader(status)
 	}

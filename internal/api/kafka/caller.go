@@ -13,6 +13,7 @@ type caller struct {
 	clientID string
 	host     string
 	groups   *groupLink
+	login    *access.Session
 	rights   *access.Rights  // its login's, for what outlives a request: see noted
 	warrant  *access.Warrant // of one request, or nil
 	quotas   *quota.Set      // from which limits were found

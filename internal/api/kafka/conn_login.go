@@ -191,7 +191,9 @@ func (c *conn) authorised(who *caller) (*caller, error) {
 	}
 	if rights != who.rights {
 		renewed := *who
-		renewed.rights, who = rights, &renewed
+		renewed.login = c.login
+		renewed.rights = rights
+		who = &renewed
 	}
 	return who, nil
 }

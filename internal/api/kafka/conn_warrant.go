@@ -56,6 +56,9 @@ func (c *conn) answer(r *request, out *encoder, start codec.Mark) error {
 			return err
 		}
 		warrant := r.who.warrant
+		if warrant != nil && warrant.Unconfirmed() != nil && !retriesUnsure(r.api.key) {
+			return loginOver(warrant.Unconfirmed())
+		}
 		if warrant == nil || r.api.isReceipt || warrant.Check() == nil {
 			return nil
 		}
@@ -70,6 +73,10 @@ func (c *conn) answer(r *request, out *encoder, start codec.Mark) error {
 	}
 	return fmt.Errorf("%w: they keep changing", dropUnsure)
 }
+
+// retriesUnsure reports whether all clients send a request again after errUnsure, as they do a Produce or a Fetch.
+// For the others, "cannot tell" is a closed connection.
+func retriesUnsure(key kmsg.Key) bool { return key == kmsg.Metadata || key == kmsg.ListOffsets }
 
 // receipt marks a request whose reply tells only what became of its own changes. That must
 // arrive even if the right to them has ended since, and they must not be made twice.

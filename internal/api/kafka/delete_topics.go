@@ -86,16 +86,17 @@ func (s *Server) unifyRefs(ctx context.Context, who *caller, refs []topicRef) {
 // the id of a deleted topic that had the same name.
 func (s *Server) change(ctx context.Context, who *caller, op access.Operation, ref topicRef, do func(context.Context, *topic.Topic) error) error {
 	who.nextChange()
-	p := who.to(op)
-	if !ref.byID && p.check(ref.name) != nil { // before it costs the catalog a read
-		return errTopicDenied
+	if !ref.byID { // before each topic costs the catalog a read
+		if err := who.onTopic(op, ref.name); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeLimit)
 	defer cancel()
 	if err := s.cfg.Topics.Sync(ctx); err != nil {
 		return err
 	}
-	finder := s.topicFinder(ctx, p)
+	finder := s.topicFinder(ctx, who.to(op))
 	t, err := finder.lookUp(ref, 0)
 	if err != nil {
 		return err

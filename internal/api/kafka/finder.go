@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -32,7 +33,7 @@ type partitionRef struct {
 }
 
 // A topicFinder looks up the topics of one request. It reads the catalog, once,
-// before it calls anything unknown: another broker may just have created it.
+// before it calls anything unknown or denied: another broker may just have created or granted it.
 type topicFinder struct {
 	ctx      context.Context
 	registry *topic.Registry
@@ -40,6 +41,9 @@ type topicFinder struct {
 	set      *topic.Set
 	synced   bool
 	stale    error // why set could not be brought up to date
+
+	confirmed bool           // the catalog has been asked about the caller's rights
+	later     *access.Rights // its answer, or nil if it gave none
 }
 
 func (s *Server) topicFinder(ctx context.Context, p permit) topicFinder {
@@ -68,7 +72,7 @@ func (f *topicFinder) byName(name string) (*topic.Topic, error) {
 // find returns a topic that has the partition.
 func (f *topicFinder) find(ref topicRef, partition int32) (*topic.Topic, error) {
 	t, err := f.lookUp(ref, partition)
-	if err == errTopicDenied {
+	if err == errTopicDenied || err == errUnsure {
 		return nil, err
 	} else if err != nil {
 		f.sync()
@@ -78,6 +82,30 @@ func (f *topicFinder) find(ref topicRef, partition int32) (*topic.Topic, error) 
 		return nil, f.stale
 	}
 	return t, err
+}
+
+// permitted is caller.judge for a finder, which waits no longer for rights than for topics.
+func (f *topicFinder) permitted(name string) error {
+	if f.permit.check(name) == nil {
+		return nil
+	}
+	if !f.confirmed {
+		f.confirm()
+	}
+	switch {
+	case f.later == nil:
+		return errUnsure
+	case f.later.Allows(f.permit.op, access.Topic(name)):
+		return nil
+	}
+	return errTopicDenied
+}
+
+func (f *topicFinder) confirm() {
+	ctx, cancel := context.WithTimeout(f.ctx, syncLimit)
+	defer cancel()
+	f.confirmed = true
+	f.later, _ = f.permit.who.confirmed(ctx)
 }
 
 // lookUp refuses a name that is not permitted whether or not it exists.
@@ -92,9 +120,12 @@ func (f *topicFinder) lookUp(ref topicRef, partition int32) (t *topic.Topic, err
 	if t != nil {
 		ref = topicRef{name: t.Name}
 	}
+	if !ref.byID {
+		if err := f.permitted(ref.name); err != nil {
+			return nil, err
+		}
+	}
 	switch {
-	case !ref.byID && f.permit.check(ref.name) != nil:
-		return nil, errTopicDenied
 	case t == nil && ref.byID:
 		// It may be any of those that cannot be read, which the caller may not know of.
 		if f.set.UnreadableKeys() > 0 {

@@ -11,8 +11,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"github.com/tarnhq/tarn/internal/state/access"
 )
 
 func (s *Server) initProducerID(ctx context.Context, who *caller, req *kmsg.InitProducerIDRequest) *kmsg.InitProducerIDResponse {
@@ -21,10 +19,9 @@ func (s *Server) initProducerID(ctx context.Context, who *caller, req *kmsg.Init
 		resp.ErrorCode = errorCode(errTransactions)
 		return resp
 	}
-	if !who.rights.AllowsSome(access.Write, access.TopicKind) {
-		if resp.ErrorCode = errorCode(who.onCluster(access.IdempotentWrite)); resp.ErrorCode != 0 {
-			return resp
-		}
+	if err := who.toStartProducer(); err != nil {
+		resp.ErrorCode = errorCode(err)
+		return resp
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeLimit)
 	defer cancel()

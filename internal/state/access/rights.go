@@ -42,8 +42,12 @@ func (r *Rights) AllowsCreating(topic string) bool {
 // rely is has, and tells the Warrant of a "yes".
 func (r *Rights) rely(u use) bool {
 	allowed := r.has(u)
-	if allowed && !r.super && r.warrant != nil {
+	switch {
+	case r.super || r.warrant == nil:
+	case allowed:
 		r.warrant.note(u)
+	default:
+		r.warrant.refused.Store(true)
 	}
 	return allowed
 }

@@ -65,6 +65,19 @@ func (s *Session) Rights() (*Rights, error) {
 	return v.rights, nil
 }
 
+// confirmLimit outlasts an election in the catalog, and no client's patience.
+const confirmLimit = 5 * time.Second
+
+// confirmedRights is Rights after a look at the catalog.
+func (s *Session) confirmedRights(ctx context.Context) (*Rights, error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmLimit)
+	defer cancel()
+	if s.registry != nil && s.registry.Sync(ctx) != nil {
+		return nil, ErrStale
+	}
+	return s.Rights()
+}
+
 // Wait returns as soon as Rights would fail, or still reports false of them
 // (ErrDenied), or ctx ends. It is for connections and streams that stay open.
 // still may be nil.

@@ -2,14 +2,17 @@ package access
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 )
 
 // A Warrant is what one request has been allowed. A request may last long, so its Rights
 // note every "yes" that they give, and Check asks for each again before anything is done or shown.
-// A handler thus needs no second look of its own. It is safe for concurrent use.
+// A handler thus needs no second look of its own. A "no" is final only after Confirm.
+// It is safe for concurrent use.
 type Warrant struct {
 	session *Session
 
@@ -19,6 +22,12 @@ type Warrant struct {
 	// Invariant: checked allows used[:sound].
 	checked *Rights
 	sound   int
+
+	refused atomic.Bool // its Rights have said "no"
+
+	confirming  sync.Once
+	confirmed   *Rights // nil until Confirm has succeeded; guarded by mu
+	unconfirmed error   // likewise, until it has failed
 }
 
 // A use is a right on which a request relies.
@@ -55,11 +64,57 @@ func (w *Warrant) Renew() error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.rights = &Rights{super: now.super, acls: now.acls, warrant: w, source: now}
+	w.rights = w.noting(now)
+	if w.confirmed != nil {
+		w.confirmed = w.rights
+	}
 	w.used = nil
 	w.sound = 0
 	return nil
 }
+
+func (w *Warrant) noting(source *Rights) *Rights {
+	return &Rights{super: source.super, acls: source.acls, warrant: w, source: source}
+}
+
+// Confirm returns Rights that have every grant from before the request. Clients take a denial as
+// final, and this node may not have heard of a grant, so only these may be the reason for one.
+//
+// Only the first call asks the catalog. If that fails, Unconfirmed says so too.
+func (w *Warrant) Confirm(ctx context.Context) (*Rights, error) {
+	w.confirming.Do(func() {
+		now, err := w.session.confirmedRights(ctx)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.unconfirmed = err
+		if err == nil {
+			w.confirmed = w.noting(now)
+		}
+	})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.confirmed, w.unconfirmed
+}
+
+// Unconfirmed returns the error of Confirm, or nil if that has not failed.
+func (w *Warrant) Unconfirmed() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.unconfirmed
+}
+
+// ConfirmRefusals is Confirm for a request that has been judged already.
+// It returns nil only if the user's ACLs are still those by which it was.
+func (w *Warrant) ConfirmRefusals(ctx context.Context) error {
+	confirmed, err := w.Confirm(ctx)
+	if err == nil && !slices.Equal(confirmed.acls, w.Rights().acls) {
+		return ErrStale
+	}
+	return err
+}
+
+// HasRefused reports whether the Rights have said "no" to anything.
+func (w *Warrant) HasRefused() bool { return w.refused.Load() }
 
 // Rights returns those of the last Renew, so that a handler which asks twice gets one answer.
 // They must not outlive the request.
