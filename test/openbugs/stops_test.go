@@ -26,10 +26,6 @@ func TestACatalogLeaderThatLosesLargePacketsGivesUpTheLead(t *testing.T) {
 	play(t, "core/catalog-leader-that-loses-large-packets-keeps-the-lead")
 }
 
-func TestALongAdminRequestShutsOutNobody(t *testing.T) {
-	play(t, "guards/admin_shut_out.py")
-}
-
 func TestLargePlanFiltersKeepABrokerWithinItsMemory(t *testing.T) {
 	play(t, "guards/plan_filters.py")
 }

@@ -22,11 +22,12 @@ const (
 	forInflated                // what those decompress to
 	forControl                 // the frames of other requests
 	forWorking                 // decoding and answering those
+	forRevoking                // in place of that, for an operator
 	forReplies                 // replies to Fetch and Metadata, and those that tell of groups
 	purposes
 )
 
-var purposeNames = [purposes]string{"produced", "inflated", "control", "working", "replies"}
+var purposeNames = [purposes]string{"produced", "inflated", "control", "working", "revoking", "replies"}
 
 // A budget shares out bytes of memory among tenants.
 //

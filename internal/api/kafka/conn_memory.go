@@ -9,6 +9,8 @@ package kafka
 
 import (
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/access"
 )
 
 // What things take, rounded up from measurements.
@@ -44,22 +46,38 @@ type appetite struct {
 	each, once int
 	// parks says that it waits for other clients, so it must not keep a budget from them.
 	parks bool
+	// paced says that its changes are made one by one, for as long as it has more. Nor must it, therefore.
+	paced bool
+	// revokes says that an operator needs it to take a right away, so it must get through whatever others hold.
+	revokes bool
 	// tellsOfGroups says that its reply may be as large as all groups are.
 	tellsOfGroups bool
 }
 
-const listingBytes = 8 << 20
+const (
+	listingBytes = 8 << 20
+	createdCost  = 2 << 10 // a new topic's settings, in the reply
+)
 
 var appetites = map[kmsg.Key]appetite{
 	kmsg.DescribeConfigs:              {each: 8 << 10},
-	kmsg.CreateTopics:                 {each: 2 << 10},
+	kmsg.CreateTopics:                 {each: createdCost, paced: true},
+	kmsg.DeleteTopics:                 {paced: true},
+	kmsg.CreatePartitions:             {paced: true},
+	kmsg.DeleteRecords:                {paced: true},
+	kmsg.AlterConfigs:                 {paced: true},
+	kmsg.IncrementalAlterConfigs:      {paced: true},
+	kmsg.DeleteGroups:                 {paced: true},
+	kmsg.AlterUserSCRAMCredentials:    {paced: true},
+	kmsg.AlterClientQuotas:            {paced: true},
 	kmsg.OffsetFetch:                  {once: 1 << 20, tellsOfGroups: true},
 	kmsg.DescribeGroups:               {once: listingBytes, tellsOfGroups: true},
 	kmsg.ConsumerGroupDescribe:        {once: listingBytes, tellsOfGroups: true},
 	kmsg.ListGroups:                   {once: listingBytes},
-	kmsg.DescribeACLs:                 {once: listingBytes},
-	kmsg.DeleteACLs:                   {once: listingBytes},
-	kmsg.DescribeUserSCRAMCredentials: {once: listingBytes},
+	kmsg.DescribeACLs:                 {once: listingBytes, revokes: true},
+	kmsg.CreateACLs:                   {revokes: true},
+	kmsg.DeleteACLs:                   {once: listingBytes, revokes: true},
+	kmsg.DescribeUserSCRAMCredentials: {once: listingBytes, revokes: true},
 	kmsg.DescribeClientQuotas:         {once: listingBytes},
 	kmsg.JoinGroup:                    {parks: true, tellsOfGroups: true},
 	kmsg.SyncGroup:                    {parks: true, tellsOfGroups: true},
@@ -74,11 +92,10 @@ func (c *conn) decode(r *request) (kmsg.Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	wants := r.api.appetite
 	cost := r.workCost(things)
 	if cost <= smallWorkBytes {
 		c.hold(r, cost)
-	} else if r.working, err = c.claim(c.writing, c.server.working, cost); err != nil {
+	} else if r.working, err = c.claimWork(r, cost); err != nil {
 		return nil, err
 	}
 	began := r.startWork()
@@ -88,12 +105,39 @@ func (c *conn) decode(r *request) (kmsg.Request, error) {
 		r.working.release()
 		r.working, err = c.claim(c.writing, c.server.working, cost+listingBytes)
 	}
-	if wants.parks && cost > smallWorkBytes {
-		c.hold(r, len(r.body)+things*thingCost)
+	if r.api.appetite.lasts() && cost > smallWorkBytes {
+		c.hold(r, r.lastingCost(req, things))
 		r.memory.release()
 		r.working.release()
 	}
 	return req, err
+}
+
+// lasts reports whether a request can take as long as its client likes.
+func (a appetite) lasts() bool { return a.parks || a.paced }
+
+// lastingCost is what such a request keeps once it is decoded.
+func (r *request) lastingCost(req kmsg.Request, things int) int {
+	cost := len(r.body) + things*thingCost
+	if r.api.appetite.paced {
+		cost += len(r.body) * (frameGrowth - 1)
+	}
+	if create, ok := req.(*kmsg.CreateTopicsRequest); ok {
+		cost += len(create.Topics) * createdCost
+	}
+	return cost
+}
+
+// claimWork waits for the working budget, but a revocation waits only for other revocations.
+func (c *conn) claimWork(r *request, cost int) (claim, error) {
+	revokes := r.api.appetite.revokes && r.who.isUser && r.who.rights.Allows(access.Alter, access.Cluster)
+	if !revokes {
+		return c.claim(c.writing, c.server.working, cost)
+	}
+	if got, ok := c.server.working.tryClaim(c.tenant, cost); ok {
+		return got, nil
+	}
+	return c.claim(c.writing, c.server.revoking, cost)
 }
 
 // workCost is what answering a request takes, if it lists so many things.

@@ -162,7 +162,7 @@ func (c *conn) take(r *request, size int) error {
 			return err
 		}
 	}
-	if r.api.key == kmsg.Fetch || r.api.appetite.parks {
+	if r.api.key == kmsg.Fetch || r.api.appetite.lasts() {
 		r.finished = make(chan struct{})
 		c.parked = r.finished
 	}

@@ -162,8 +162,8 @@ type Server struct {
 	groupHelpers chan struct{} // see forGroups
 
 	// See conn_memory.go.
-	produced, inflated, control, working, replies *budget
-	held                                          *shed.Pool[tenantName]
+	produced, inflated, control, working, revoking, replies *budget
+	held                                                    *shed.Pool[tenantName]
 
 	tenants   tenants
 	meters    meters
@@ -192,6 +192,7 @@ func NewServer(cfg Config) *Server {
 		inflated: newBudget(forInflated, 3*eighth, 3*eighth/4, maxInflatedBytes),
 		control:  newBudget(forControl, eighth/4, eighth/16, largeBytes),
 		working:  newBudget(forWorking, eighth/4*3, eighth/16*3, largeBytes),
+		revoking: newBudget(forRevoking, listingBytes, 0, listingBytes),
 		replies:  newBudget(forReplies, replies, replies/4, largeBytes),
 	}
 	s.held = &shed.Pool[tenantName]{
@@ -247,7 +248,7 @@ func (s *Server) admit(draining context.Context, socket net.Conn, conns *sync.Wa
 }
 
 func (s *Server) budgets() []*budget {
-	return []*budget{s.produced, s.inflated, s.control, s.working, s.replies}
+	return []*budget{s.produced, s.inflated, s.control, s.working, s.revoking, s.replies}
 }
 
 // short reports whether any request is waiting for memory.

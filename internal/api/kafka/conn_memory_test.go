@@ -1,0 +1,56 @@
+package kafka
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// exhaust takes all of a budget, as other tenants would, and returns what gives it back.
+func exhaust(b *budget) (release func()) {
+	all, _ := b.tryClaim(newTenant(tenantName{}), 1)
+	all.resize(b.bytes)
+	return all.release
+}
+
+func TestALongAdminRequestShutsOutNobody(t *testing.T) {
+	var alter kmsg.IncrementalAlterConfigsRequest
+	var create kmsg.CreateTopicsRequest
+	var remove kmsg.DeleteTopicsRequest
+	for i := range 10_000 { // each is refused, to keep the test short
+		alter.Resources = append(alter.Resources, kmsg.IncrementalAlterConfigsRequestResource{ResourceName: "t"})
+		create.Topics = append(create.Topics, kmsg.CreateTopicsRequestTopic{Topic: fmt.Sprint("t", i)})
+		remove.TopicNames = append(remove.TopicNames, "repeated")
+	}
+	for _, req := range []kmsg.Request{&alter, &create, &remove} {
+		meanwhile, begun, proceed := new(interlude), make(chan struct{}), make(chan struct{})
+		f := newFixture(t, func(cfg *Config) { cfg.Router = routerWithInterlude{cfg.Router, meanwhile} })
+		meanwhile.set(func() {
+			close(begun)
+			<-proceed
+		})
+		long := f.dial()
+		long.send(req)
+		<-begun
+		for _, b := range f.budgets() {
+			expect(t, fmt.Sprintf("what a %T keeps of %s", req, purposeNames[b.purpose]), b.used.Load(), 0)
+		}
+		expect(t, "its connection is charged", f.held.Held() > 10_000*thingCost, true)
+		ask[kmsg.Response](f.dialAs("other"), &kmsg.ListGroupsRequest{})
+		close(proceed)
+		long.receive()
+	}
+}
+
+func TestARevocationGetsThroughWhateverOthersHold(t *testing.T) {
+	const anything = 1
+	s, _ := newTrusting(t)
+	defer exhaust(s.working)()
+	c := s.bob()
+	ask[kmsg.Response](c, &kmsg.DescribeUserSCRAMCredentialsRequest{})
+	deleted := ask[*kmsg.DeleteACLsResponse](c, &kmsg.DeleteACLsRequest{Version: 1, Filters: []kmsg.DeleteACLsRequestFilter{
+		{ResourceType: anything, ResourcePatternType: anything, Operation: anything, PermissionType: anything},
+	}})
+	expect(t, "ACLs deleted", len(deleted.Results[0].MatchingACLs), 5)
+}
