@@ -46,7 +46,7 @@ func TestPlanning(t *testing.T) {
 	routes := gate.New(gate.Config{})
 	icebergapi.Mount(routes, icebergapi.Config{
 		Topics: w.Topics, Tables: upload(t, store), S3: settings, Logger: w.Logger,
-		Planner: scanplan.New(snapshot.NewReader(store, bucket)),
+		Planner: scanplan.New(snapshot.NewReader(store, bucket), 32<<20),
 	})
 	catalog := httptest.NewServer(routes)
 	defer catalog.Close()

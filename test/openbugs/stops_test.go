@@ -26,24 +26,12 @@ func TestACatalogLeaderThatLosesLargePacketsGivesUpTheLead(t *testing.T) {
 	play(t, "core/catalog-leader-that-loses-large-packets-keeps-the-lead")
 }
 
-func TestLargePlanFiltersKeepABrokerWithinItsMemory(t *testing.T) {
-	play(t, "guards/plan_filters.py")
-}
-
 func TestLargeEventsKeepACompactorWithinItsMemory(t *testing.T) {
 	play(t, "guards/large_events.py")
 }
 
 func TestOverloadAndReplayKeepABrokerWithinItsMemory(t *testing.T) {
 	play(t, "guards/overload_replay.py")
-}
-
-func TestACrowdThatAsksForAllTopicsKeepsABrokerWithinItsMemory(t *testing.T) {
-	play(t, "guards/metadata_crowd.py")
-}
-
-func TestACrowdOfSearchesByTimeKeepsABrokerWithinItsMemory(t *testing.T) {
-	play(t, "guards/seek_crowd.py")
 }
 
 func TestASequencerWithoutTheCatalogIsReplacedThoughTheCatalogIsSlow(t *testing.T) {

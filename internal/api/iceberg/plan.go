@@ -81,7 +81,8 @@ func (h *handler) planScan(r *http.Request) (any, error) {
 	}
 	files, err := h.Planner.Plan(r.Context(), table.Metadata, scan)
 	switch {
-	case errors.Is(err, scanplan.ErrNoSnapshot), errors.Is(err, scanplan.ErrTooLarge), errors.Is(err, scanplan.ErrUnknownFilter):
+	case errors.Is(err, scanplan.ErrNoSnapshot), errors.Is(err, scanplan.ErrTooLarge), errors.Is(err, scanplan.ErrUnknownFilter),
+		errors.Is(err, scanplan.ErrLargeFilter):
 		return nil, badRequest(err)
 	case errors.Is(err, fair.ErrGreedy):
 		return nil, &failure{http.StatusTooManyRequests, "TooManyRequestsException", "too many plans at once; try again when some have ended"}
@@ -111,16 +112,26 @@ func parsePlanRequest(r *http.Request) (request planRequest, scan scanplan.Reque
 			return request, scan, err
 		}
 	}
-	// Escaping can make the filter longer in the answer than it was in the request.
-	echoed, err := json.Marshal(request.Filter)
+	echoed := echoedBytes(request.Filter)
 	// Java's library writes infinity as a string, and cannot read that.
-	unfit := len(echoed) > maxEchoToJava || bytes.Contains(echoed, []byte(`Infinity"`))
+	unfit := echoed > maxEchoToJava || bytes.Contains(request.Filter, []byte(`Infinity"`))
 	if _, isJava := javaLibraryOf(r); isJava && unfit {
 		request.Filter = json.RawMessage("true")
-		echoed = request.Filter
+		echoed = len(request.Filter)
 	}
-	scan.MaxFiles = maxPlanBytes / (taskBytes + len(echoed))
-	return request, scan, err
+	scan.MaxFiles = maxPlanBytes / (taskBytes + echoed)
+	return request, scan, nil
+}
+
+// echoedBytes is a filter's length in the answer, where escaping can make it six times as long.
+func echoedBytes(filter []byte) int {
+	var compact bytes.Buffer
+	_ = json.Compact(&compact, filter) // it is valid, or empty
+	length := compact.Len()
+	for _, escaped := range []string{"<", ">", "&", "\u2028", "\u2029"} {
+		length += bytes.Count(filter, []byte(escaped)) * (len(`\u0000`) - len(escaped))
+	}
+	return length
 }
 
 func badRequest(err error) *failure {

@@ -23,7 +23,7 @@ func TestAClientThatHoldsADeletedTableGetsNoPlanOfItsSuccessor(t *testing.T) {
 		Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Topics: w.Topics, MemoryBytes: 64 << 20, Logger: w.Logger,
 	})
 	handler := gate.New(gate.Config{})
-	planner := scanplan.New(snapshot.NewReader(w.Store, tabletest.Bucket))
+	planner := scanplan.New(snapshot.NewReader(w.Store, tabletest.Bucket), 32<<20)
 	iceberg.Mount(handler, iceberg.Config{Topics: w.Topics, Tables: tables, Planner: planner, Logger: w.Logger})
 
 	newClient := func() func(method, table string, want int) {

@@ -2,9 +2,13 @@ package kafka
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // exhaust takes all of a budget, as other tenants would, and returns what gives it back.
@@ -53,4 +57,41 @@ func TestARevocationGetsThroughWhateverOthersHold(t *testing.T) {
 		{ResourceType: anything, ResourcePatternType: anything, Operation: anything, PermissionType: anything},
 	}})
 	expect(t, "ACLs deleted", len(deleted.Results[0].MatchingACLs), 5)
+}
+
+func TestACrowdThatAsksForAllTopicsKeepsABrokerWithinItsMemory(t *testing.T) {
+	const topics, clients = 1000, 100
+	s, _ := newTrusting(t)
+	for i := range topics {
+		must(s.cfg.Topics.Create(t.Context(), topic.Spec{Name: fmt.Sprint("topic-", i), Partitions: 1}))
+	}
+	s.deny(access.Topic("t"))
+	var crowd []*client
+	for range clients {
+		c := s.bob()
+		ask[kmsg.Response](c, metadataFor(9, "topic-0"))
+		crowd = append(crowd, c)
+	}
+
+	release := exhaust(s.replies)
+	before := liveBytes()
+	for _, c := range crowd {
+		c.send(&kmsg.MetadataRequest{Version: 9})
+	}
+	s.await("all wait for memory", func() bool { return s.replies.waiting.Load() == clients })
+	if each := (liveBytes() - before) / clients; each > smallWorkBytes {
+		t.Errorf("a request that waits keeps %d bytes that nothing counts", each)
+	}
+	release()
+	for _, c := range crowd {
+		expect(t, "topics", len(c.receive().(*kmsg.MetadataResponse).Topics), topics)
+	}
+}
+
+func liveBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
 }

@@ -39,6 +39,42 @@ type described struct {
 	operations int32
 }
 
+// A topicList is the topics of a reply. A request for all of them is tiny, and may wait long
+// for the memory of its reply. So it shares the registry's list, and keeps next to nothing of its own.
+type topicList struct {
+	named []described
+
+	all    []*topic.Topic
+	hidden []byte // has a bit for each of all that the caller may not see
+	count  int
+}
+
+func (l topicList) each(yield func(described) bool) {
+	for _, d := range l.named {
+		if !yield(d) {
+			return
+		}
+	}
+	for i, t := range l.all {
+		if l.hidden[i/8]&(1<<(i%8)) == 0 && !yield(described{topic: t}) {
+			return
+		}
+	}
+}
+
+func listAll(set *topic.Set, rights *access.Rights) topicList {
+	l := topicList{all: set.All()}
+	l.hidden = make([]byte, len(l.all)/8+1)
+	for i, t := range l.all {
+		if rights.Allows(access.Describe, access.Topic(t.Name)) {
+			l.count++
+		} else {
+			l.hidden[i/8] |= 1 << (i % 8)
+		}
+	}
+	return l
+}
+
 func (c *conn) answerMetadata(r *request, out *encoder) error {
 	decoded, err := c.decode(r)
 	if err != nil {
@@ -90,9 +126,13 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	if needsSoleLeader {
 		layout.sole = chooseSoleLeader(r.who, topics, routes)
 	}
-	out.Length(len(topics))
-	for _, d := range topics {
+	out.Length(topics.count)
+	rights := r.who.noted()
+	for d := range topics.each {
 		d.operations = operationsNotGiven
+		if topics.all != nil {
+			rights.Allows(access.Describe, access.Topic(d.topic.Name)) // only now does the warrant note it, which takes memory
+		}
 		if d.err == nil {
 			d.operations = r.who.operations(req.IncludeTopicAuthorizedOperations, access.Topic(d.topic.Name))
 		}
@@ -110,7 +150,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 
 // confirmLeaders is for a client that would keep a dead leader for seconds. A dead broker's
 // lanes go to another, which may have died with it, so it looks again after a change.
-func (c *conn) confirmLeaders(who *caller, topics []described) {
+func (c *conn) confirmLeaders(who *caller, topics topicList) {
 	const mostLooks = 3
 	var confirmed *route.Table
 	for range mostLooks {
@@ -123,9 +163,9 @@ func (c *conn) confirmLeaders(who *caller, topics []described) {
 	}
 }
 
-func leadersOf(topics []described, routes *route.Table) []route.Broker {
+func leadersOf(topics topicList, routes *route.Table) []route.Broker {
 	leaders := map[int32]route.Broker{}
-	for _, d := range topics {
+	for d := range topics.each {
 		if d.err != nil {
 			continue
 		}
@@ -139,9 +179,9 @@ func leadersOf(topics []described, routes *route.Table) []route.Broker {
 
 // makeRoomForLayouts claims what the topics' lists of partitions take. Replies share
 // those, but a client can ask for more kinds of them than the cache keeps.
-func (c *conn) makeRoomForLayouts(out *encoder, topics []described) (err error) {
+func (c *conn) makeRoomForLayouts(out *encoder, topics topicList) (err error) {
 	size := 0
-	for _, d := range topics {
+	for d := range topics.each {
 		if d.err == nil {
 			size += len(d.topic.Name) + int(d.topic.Partitions+1)*partitionBytes
 		}
@@ -160,25 +200,21 @@ func asksForNoTopic(req *kmsg.MetadataRequest) bool {
 }
 
 // describe finds the topics that a request asks about, each once.
-func (c *conn) describe(who *caller, req *kmsg.MetadataRequest) (topics []described) {
+func (c *conn) describe(who *caller, req *kmsg.MetadataRequest) topicList {
 	if asksForNoTopic(req) {
-		return nil
+		return topicList{}
 	}
 	finder := c.server.topicFinder(c.working, who.to(access.Describe))
 	finder.sync()
 	c.server.contact.note(finder.stale)
 	if len(req.Topics) == 0 {
-		for _, t := range finder.set.All() {
-			if finder.permit.check(t.Name) == nil {
-				topics = append(topics, described{topic: t})
-			}
-		}
-		return topics
+		return listAll(finder.set, who.noted().Unnoted())
 	}
 	mayCreate := 0
 	if c.server.cfg.AutoCreatePartitions > 0 && (req.AllowAutoTopicCreation || req.Version < 4) {
 		mayCreate = maxCreatedPerRequest
 	}
+	var topics []described
 	seen := make(map[topicRef]bool, len(req.Topics))
 	for _, asked := range req.Topics {
 		d := described{ref: topicRef{id: asked.TopicID, byID: true}}
@@ -199,7 +235,7 @@ func (c *conn) describe(who *caller, req *kmsg.MetadataRequest) (topics []descri
 		}
 		topics = append(topics, d)
 	}
-	return topics
+	return topicList{named: topics, count: len(topics)}
 }
 
 func (s *Server) encodeDescribed(out *encoder, version int16, d described, layout layoutKey, aliases aliases) {

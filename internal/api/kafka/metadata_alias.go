@@ -65,7 +65,7 @@ type aliases struct {
 }
 
 // aliasesFor chooses them for a reply to Metadata.
-func (c *conn) aliasesFor(who *caller, req *kmsg.MetadataRequest, topics []described) aliases {
+func (c *conn) aliasesFor(who *caller, req *kmsg.MetadataRequest, topics topicList) aliases {
 	habits := c.client.Profile()
 	if habits.ConfusedByAliases {
 		return aliases{}
@@ -86,7 +86,7 @@ func (c *conn) aliasesFor(who *caller, req *kmsg.MetadataRequest, topics []descr
 	}
 	// It may write to more topics than were seen while it starved.
 	var named []*topic.Topic
-	for _, d := range topics {
+	for d := range topics.each {
 		if d.err == nil && len(req.Topics) > 0 {
 			named = append(named, d.topic)
 		}

@@ -89,7 +89,7 @@ type soleLeader struct {
 }
 
 // chooseSoleLeader spreads clients over the brokers that have some of their topics.
-func chooseSoleLeader(who *caller, topics []described, routes *route.Table) soleLeader {
+func chooseSoleLeader(who *caller, topics topicList, routes *route.Table) soleLeader {
 	leaders := leadersOf(topics, routes)
 	if len(leaders) < 2 {
 		return soleLeader{}

@@ -260,7 +260,7 @@ func (p *parts) addHTTP() {
 		Showable: p.recorder.Showable, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	p.routes = gate.New(gate.Config{Access: p.users, Now: cfg.Now, Registerer: cfg.Registerer})
-	planner := scanplan.New(snapshot.NewReader(cfg.Store, cfg.Engines.Bucket))
+	planner := scanplan.New(snapshot.NewReader(cfg.Store, cfg.Engines.Bucket), int64(cfg.share(1)))
 	iceberg.Mount(p.routes, iceberg.Config{Topics: p.topics, Tables: tables, Planner: planner, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
 	iceberg.MountParts(p.routes, tables.Help)
 	registry.Mount(p.routes, registry.Config{

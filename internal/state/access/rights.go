@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -22,6 +23,9 @@ var everything = &Rights{super: true}
 
 // Super reports whether ACLs do not apply: to a super user, or in an open cluster.
 func (r *Rights) Super() bool { return r.super }
+
+// Unnoted returns the same Rights, but ones that tell no Warrant what they allow.
+func (r *Rights) Unnoted() *Rights { return cmp.Or(r.source, r) }
 
 // Allows reports whether some ACL allows op on a resource, and none denies it.
 func (r *Rights) Allows(op Operation, on Resource) bool {

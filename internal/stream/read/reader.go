@@ -32,6 +32,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -83,7 +84,8 @@ type Reader struct {
 	archive      *archive
 	plans        *planner
 	pace         *pace
-	decoding     chan struct{} // page groups leave half the threads to live traffic
+	decoding     chan struct{}       // page groups leave half the threads to live traffic
+	searchers    *semaphore.Weighted // see runSearches
 
 	// loaded is raised whenever a load or a plan has ended.
 	loaded signal
@@ -131,6 +133,7 @@ func New(cfg Config) *Reader {
 	r.archive = newArchive(r)
 	r.plans = newPlanner(r)
 	r.pace = &pace{allowance: float64(cmp.Or(cfg.ReplayBytesPerSecond, 16<<20)), wake: r.loaded.raise}
+	r.searchers = semaphore.NewWeighted(int64(r.replay.budget / searcherBytes))
 	r.decoding = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	return r
 }

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -67,9 +67,8 @@ func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
 		}
 	}
 
-	var searches errgroup.Group
-	searches.SetLimit(maxParallelSeeks)
-	defer searches.Wait()
+	var searches []func()
+	earliest := map[*topic.Topic][]*Seek{}
 	for i := range seeks {
 		s, target := &seeks[i], seeks[i].Timestamp
 		if s.Offset, s.Timestamp = -1, -1; s.Err == nil && target != Earliest {
@@ -78,30 +77,80 @@ func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
 		if s.Err != nil {
 			continue
 		}
-		at := placeOf(s.Topic, s.Partition)
-		var end record.Offset
-		if target != Earliest {
-			end = followers[at.lane.Band()].lane(at.lane).window.Load().end(at.slot)
+		if target == Earliest {
+			earliest[s.Topic] = append(earliest[s.Topic], s)
+			continue
 		}
+		at := placeOf(s.Topic, s.Partition)
+		end := followers[at.lane.Band()].lane(at.lane).window.Load().end(at.slot)
 		if target == Latest {
 			s.Offset = end
 			continue
 		}
-		searches.Go(func() error {
-			s.Err = r.archive.lookup(ctx, s.Topic, func(root *index.Root, starts index.Offsets) error {
+		searches = append(searches, func() {
+			s.Err = r.seekError(at, r.archive.lookup(ctx, s.Topic, func(root *index.Root, starts index.Offsets) error {
 				search := search{r: r, place: at, root: root, from: starts.At(s.Partition), end: end}
 				return search.run(ctx, target, s)
-			})
-			if s.Err != nil && s.Err != topic.ErrNotFound {
-				s.Err = r.unreadableError(at, s.Err)
-			}
-			return nil
+			}))
 		})
+	}
+	for t, seeks := range earliest {
+		searches = append(searches, func() { r.findStarts(ctx, t, seeks) })
+	}
+	r.runSearches(searches)
+}
+
+// findStarts answers all seeks for the Earliest offsets of one topic, from one reading of its root.
+func (r *Reader) findStarts(ctx context.Context, t *topic.Topic, seeks []*Seek) {
+	err := r.archive.lookup(ctx, t, func(_ *index.Root, starts index.Offsets) error {
+		for _, s := range seeks {
+			s.Offset = starts.At(s.Partition)
+		}
+		return nil
+	})
+	for _, s := range seeks {
+		s.Err = r.seekError(placeOf(t, s.Partition), err)
 	}
 }
 
-// maxParallelSeeks bounds one request's searches. They share their reads.
-const maxParallelSeeks = 1024
+func (r *Reader) seekError(at place, err error) error {
+	if err == nil || err == topic.ErrNotFound {
+		return err
+	}
+	return r.unreadableError(at, err)
+}
+
+const (
+	// maxParallelSeeks bounds one request's searches. They share their reads.
+	maxParallelSeeks = 1024
+	// A Reader has a searcher for each searcherBytes of its replay cache. One takes a sixth of that.
+	searcherBytes = 64 << 10
+)
+
+// runSearches works through searches, and takes on helpers for as long as the Reader has them to spare.
+// The caller works too, so no request waits for another's.
+func (r *Reader) runSearches(searches []func()) {
+	var taken atomic.Int64
+	runNext := func() bool {
+		i := int(taken.Add(1)) - 1
+		if i < len(searches) {
+			searches[i]()
+		}
+		return i < len(searches)
+	}
+	var helping sync.WaitGroup
+	defer helping.Wait()
+	for helpers, more := 0, true; more; more = runNext() {
+		wanted := min(len(searches)-int(taken.Load()), maxParallelSeeks) - 1
+		for ; helpers < wanted && r.searchers.TryAcquire(1); helpers++ {
+			helping.Go(func() {
+				defer r.searchers.Release(1)
+				for runNext() {
+				}
+			})
+		}
+	}
+}
 
 // A search looks through the offsets of one partition, from from up to end.
 type search struct {
@@ -112,10 +161,6 @@ type search struct {
 }
 
 func (s *search) run(ctx context.Context, target int64, answer *Seek) error {
-	if target == Earliest {
-		answer.Offset = s.from
-		return nil
-	}
 	if target == Unbroken {
 		return s.findHole(ctx, answer)
 	}

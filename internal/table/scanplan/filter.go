@@ -15,15 +15,51 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// An Expression is a filter as Iceberg's REST protocol writes it, decoded as any JSON is.
-// The nil one passes every row.
-type Expression struct{ tree any }
+// An Expression is a filter as Iceberg's REST protocol writes it. The nil one passes every row.
+// It stays text until its plan has the memory to decode it, which may be fifty times as much.
+type Expression struct{ text []byte }
 
-// UnmarshalJSON keeps the digits of numbers, which a float64 would round.
+// UnmarshalJSON implements json.Unmarshaler.
 func (e *Expression) UnmarshalJSON(data []byte) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
+	e.text = bytes.Clone(data)
+	return nil
+}
+
+// memory is the most that e takes, decoded and bound.
+func (e *Expression) memory() int64 {
+	const objectBytes, valueBytes, textGrowth = 352, 112, 4
+	if e == nil {
+		return 0
+	}
+	total, inString := int64(len(e.text))*textGrowth, false
+	for i := 0; i < len(e.text); i++ {
+		switch c := e.text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			inString = !inString
+		case inString:
+		case c == '{':
+			total += objectBytes
+		case c == ',' || c == '[':
+			total += valueBytes
+		}
+	}
+	return total
+}
+
+// A filter is an Expression, decoded as any JSON is.
+type filter struct{ tree any }
+
+// decode keeps the digits of numbers, which a float64 would round.
+func (e *Expression) decode() (f filter, err error) {
+	if e == nil {
+		return filter{tree: true}, nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(e.text))
 	decoder.UseNumber()
-	return decoder.Decode(&e.tree)
+	err = decoder.Decode(&f.tree)
+	return f, err
 }
 
 // A test reports whether a row of a file with these statistics may pass.
@@ -31,11 +67,8 @@ type test func([]column.Stats) bool
 
 func always([]column.Stats) bool { return true }
 
-func (e *Expression) bind(columns []column.Column, ignoreCase bool) test {
-	if e == nil {
-		return always
-	}
-	return binder{columns, ignoreCase}.bind(e.tree)
+func (f filter) bind(columns []column.Column, ignoreCase bool) test {
+	return binder{columns, ignoreCase}.bind(f.tree)
 }
 
 type binder struct {

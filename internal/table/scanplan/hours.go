@@ -28,11 +28,8 @@ type hourTest func(hour int64) verdict
 func fixed(v verdict) hourTest { return func(int64) verdict { return v } }
 
 // bindHours fails with ErrUnknownFilter if it cannot be exact.
-func (e *Expression) bindHours(columns []column.Column, ignoreCase bool) (hourTest, error) {
-	if e == nil {
-		return fixed(unknown), nil
-	}
-	return binder{columns, ignoreCase}.bindHours(e.tree)
+func (f filter) bindHours(columns []column.Column, ignoreCase bool) (hourTest, error) {
+	return binder{columns, ignoreCase}.bindHours(f.tree)
 }
 
 func (b binder) bindHours(tree any) (hourTest, error) {

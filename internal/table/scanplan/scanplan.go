@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/state/fair"
@@ -24,12 +25,15 @@ const (
 	plansAtOnce     = 4  // one user gets half
 	maxWaitingPlans = 32 // of one user
 	manifestsAtOnce = 4  // for one plan
+	// smallFilterBytes is the memory that a filter may take without waiting for larger ones.
+	smallFilterBytes = 1 << 20
 )
 
 // The failures that are the request's fault.
 var (
 	ErrNoSnapshot    = errors.New("the table has no such snapshot")
 	ErrUnknownFilter = errors.New("the catalog cannot plan this filter on _kafka_commit_time exactly; compare the column with constants, or let the engine plan it")
+	ErrLargeFilter   = errors.New("the filter has too many values to be planned by the catalog; shorten it, or let the engine plan it")
 	ErrTooLarge      = errors.New("the query needs too many files to be planned by the catalog; narrow it, or let the engine plan it")
 )
 
@@ -48,11 +52,17 @@ type Request struct {
 type Planner struct {
 	reader snapshot.Reader
 	plans  *fair.Slots
+
+	filterBytes int64
+	filters     *semaphore.Weighted // of filterBytes
 }
 
-// New returns a Planner.
-func New(reader snapshot.Reader) *Planner {
-	return &Planner{reader: reader, plans: fair.NewSlots(plansAtOnce, maxWaitingPlans)}
+// New returns a Planner whose large filters take at most filterBytes together.
+func New(reader snapshot.Reader, filterBytes int64) *Planner {
+	return &Planner{
+		reader: reader, plans: fair.NewSlots(plansAtOnce, maxWaitingPlans),
+		filterBytes: filterBytes, filters: semaphore.NewWeighted(filterBytes),
+	}
 }
 
 // URL returns the address under which engines know a file.
@@ -65,6 +75,19 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 		return nil, err
 	}
 	defer p.plans.Leave(r.User)
+	if bytes := r.Filter.memory(); bytes > smallFilterBytes {
+		if bytes > p.filterBytes {
+			return nil, ErrLargeFilter
+		}
+		if err := p.filters.Acquire(ctx, bytes); err != nil {
+			return nil, err
+		}
+		defer p.filters.Release(bytes)
+	}
+	filter, err := r.Filter.decode()
+	if err != nil {
+		return nil, err
+	}
 
 	metadata, err := iceberg.DecodeMetadata(metadataJSON)
 	if err != nil {
@@ -92,7 +115,7 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 	if err != nil {
 		return nil, err
 	}
-	judge, err := r.Filter.bindHours(schema.Columns, r.IgnoreCase)
+	judge, err := filter.bindHours(schema.Columns, r.IgnoreCase)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +128,7 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 		return nil, err
 	}
 	inHour := func(hour int32) bool { return hour == iceberg.AnyHour || judge(int64(hour)).some }
-	return p.search(ctx, manifests, r.Filter.bind(schema.Columns, r.IgnoreCase), inHour, r.MaxFiles)
+	return p.search(ctx, manifests, filter.bind(schema.Columns, r.IgnoreCase), inHour, r.MaxFiles)
 }
 
 func (p *Planner) search(ctx context.Context, manifests []iceberg.Manifest, mayMatch test, inHour func(int32) bool, maxFiles int) ([]iceberg.DataFile, error) {

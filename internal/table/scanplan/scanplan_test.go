@@ -81,7 +81,7 @@ func fourHours(t testing.TB) (*scanplan.Planner, []byte, *countingStore) {
 	}
 	metadata.UUID = "u"
 	metadata.SetSchema(schema)
-	return scanplan.New(snapshot.NewReader(store, string(bucket))), metadata.Encode(), store
+	return scanplan.New(snapshot.NewReader(store, string(bucket)), 32<<20), metadata.Encode(), store
 }
 
 func names(files []iceberg.DataFile) (all string) {
