@@ -26,7 +26,7 @@ We built that, by ending `Leased` with `lookNow`, and ran the simulation once ea
 | A commit, p50 | 81 ms | 223 ms |
 
 That uses up the promised second at 200 events/s, on a store with no slow requests. We did not keep it: it would break a promise in plain use, for a fault that takes a restore, a frozen site and misleading dates together.
-Left to try: looks that are not shared, which would save about half a round trip of the one and a half.
+Looks that are not shared [failed too, and the bug was narrowed in another way](bug-frozen-node-acknowledges-after-a-restore.md).
 
 ## An unfinished copy at the bucket's own address
 

@@ -126,7 +126,7 @@ func recordBesideARestore(t *testing.T, s *scene) {
 	changed := s.change(n.member)
 	n.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
 		if strings.HasSuffix(call.Name, transcriptKind) {
-			must(0, must(cluster.BeginEpoch(s.ctx, s.store, must(cluster.ReadClaim(s.ctx, s.store)))).AwaitLeases(s.ctx))
+			must(0, must(cluster.BeginEpoch(s.ctx, s.store, must(cluster.ReadClaim(s.ctx, s.store)))).AwaitLeases(s.ctx, quiet))
 		}
 		return do()
 	})

@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	}
 	if !cfg.noNodeRuns {
 		cfg.Logger.Info("waiting until no node of the old catalog can acknowledge an event", "for", cluster.LeaseWait)
-		if err := epoch.AwaitLeases(ctx); err != nil {
+		if err := epoch.AwaitLeases(ctx, cfg.Logger); err != nil {
 			return "", err
 		}
 	}

@@ -129,6 +129,7 @@ func openKept(item catalog.Item) (Generation, error) {
 type Epoch struct {
 	c        *Cluster
 	upgrade  *Upgrade // see Inherit
+	store    objstore.Store
 	markedAt time.Time
 }
 
@@ -147,7 +148,7 @@ func BeginEpoch(ctx context.Context, store objstore.Store, after Claim) (Epoch, 
 	if err := endEpochs(ctx, store, id); err != nil {
 		return Epoch{}, err
 	}
-	return Epoch{c: c, upgrade: new(Upgrade), markedAt: time.Now()}, nil
+	return Epoch{c: c, upgrade: new(Upgrade), store: store, markedAt: time.Now()}, nil
 }
 
 // Identity returns the one that the new catalog will have.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,14 +25,17 @@ import (
 //   - it was less than a lease before, on the node's clock and on the store's.
 //
 // The second is the usual case, and costs the PUT no time. A clock that is wrong, or a store
-// that has none, leads to the first. See journal/lease.md.
+// that has none or dates a PUT by its start, leads to the first. See journal/lease.md.
 const (
 	leaseTime = 5 * time.Second
 	// renewAfter leaves a renewal two seconds, and one more for the steps of the store's clock.
 	renewAfter = 2 * time.Second
 	// LeaseWait is how long a restore waits. What it has beyond a lease counts only if a node's own clock
-	// has stood still: a second for the steps of the store's, and six by which its servers may differ.
+	// has stood still: a second for the steps of the store's, and six by which its servers may differ unseen.
 	LeaseWait = leaseTime + 7*time.Second
+	// A restore asks for clockSamples names, which spreads its requests over the store's servers.
+	clockSamples       = 256
+	clockSamplesAtOnce = 32
 
 	// A restore stores all endMarks, so the absence of one would do. A look asks for absentMarks,
 	// in case the store loses or hides one. It can choose, so no part of the store is needed.
@@ -61,8 +65,47 @@ func endEpochs(ctx context.Context, store objstore.Store, id Identity) error {
 }
 
 // AwaitLeases returns once no node of an earlier epoch can count another object as stored.
-func (e Epoch) AwaitLeases(ctx context.Context) error {
-	return backoff.Sleep(ctx, LeaseWait-time.Since(e.markedAt))
+//
+// A frozen node may have its lease from the store's server that is furthest ahead, and its PUT dated
+// by the one that is furthest behind. So the wait is longer by as much as their clocks are seen to differ.
+func (e Epoch) AwaitLeases(ctx context.Context, log *slog.Logger) error {
+	spread := clockSpread(ctx, e.store)
+	if spread > 0 {
+		log.Warn("the clocks of the store's servers differ, so the restore waits that much longer; or set them right, and run it again", "by", spread.Round(time.Second))
+	}
+	return backoff.Sleep(ctx, LeaseWait+spread-time.Since(e.markedAt))
+}
+
+// clockSpread returns the least by which the clocks behind some of the store's answers must differ.
+func clockSpread(ctx context.Context, store objstore.Store) time.Duration {
+	ctx, cancel := context.WithTimeout(objstore.Foreground(ctx), LeaseWait)
+	defer cancel()
+	var mu sync.Mutex
+	var atLeast, atMost []time.Duration // that each answer's clock is ahead of this machine's
+	var asks errgroup.Group
+	asks.SetLimit(clockSamplesAtOnce)
+	for sample := range clockSamples {
+		asks.Go(func() error {
+			asked := time.Now()
+			// No such object exists. An answer that is anything else has no date.
+			date, _ := objstore.Dated(ctx, func(ctx context.Context) error {
+				_, err := store.Get(ctx, fmt.Sprintf("%sclock/%d", Folder, sample), objstore.Whole)
+				return err
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			if !date.IsZero() {
+				atLeast = append(atLeast, time.Until(date))
+				atMost = append(atMost, date.Add(time.Second).Sub(asked))
+			}
+			return nil
+		})
+	}
+	_ = asks.Wait() // none fails
+	if len(atLeast) == 0 {
+		return 0
+	}
+	return max(slices.Max(atLeast)-slices.Min(atMost), 0)
 }
 
 // A moment is a time on both clocks.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -114,7 +115,7 @@ func TestARestoreListsEveryObjectThatCountsAsStored(t *testing.T) {
 			}
 		})
 		time.Sleep(time.Minute)
-		succeeded(0, s.beginRestore().AwaitLeases(t.Context()))
+		succeeded(0, s.beginRestore().AwaitLeases(t.Context(), slog.New(slog.DiscardHandler)))
 		listed := len(s.bucket.Objects("log/"))
 		writer.Wait()
 		if counted == 0 || counted > listed || !errors.Is(stopped, ErrMismatch) {

@@ -12,6 +12,9 @@ import (
 // datesOf returns those of a PUT, and of a GET that finds nothing.
 func datesOf(t *testing.T, s Store) []time.Time {
 	t.Helper()
+	if s, isS3 := s.(*S3); isS3 {
+		s.datesEnds.Store(true) // as after ProveDates
+	}
 	stored, err := Dated(t.Context(), func(ctx context.Context) error { return s.Put(ctx, "there", nil) })
 	if err != nil {
 		t.Fatal(err)

@@ -173,3 +173,6 @@ func (f *Faulty) run(ctx context.Context, c Call, act func(context.Context) erro
 	}
 	return fmt.Errorf("%s %s: %w", c.Op, c.Name, ErrInjected)
 }
+
+// ProveDates implements Store.
+func (f *Faulty) ProveDates(ctx context.Context) { f.inner.ProveDates(ctx) }

@@ -34,6 +34,9 @@ func (m *Memory) MoveClock(by time.Duration) { m.ahead.Add(int64(by)) }
 
 func (m *Memory) now() time.Time { return time.Now().Add(time.Duration(m.ahead.Load())) }
 
+// ProveDates implements Store. A PUT takes no time here.
+func (m *Memory) ProveDates(context.Context) {}
+
 // Put implements Store. Like S3 it overwrites, so a test can corrupt an object.
 func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
 	if err := ctx.Err(); err != nil {

@@ -34,6 +34,10 @@ type Store interface {
 	// Addresses returns the names by which this Store reaches its bucket. They
 	// are all that tells a bucket from a complete copy of it.
 	Addresses() []string
+
+	// ProveDates returns once it has seen that the store dates a PUT by the end of its upload, or when ctx
+	// ends. Without that Dated dates no PUT, for the start would hide a freeze in the midst of it.
+	ProveDates(ctx context.Context)
 }
 
 // A Range is a part of an object.

@@ -1,7 +1,6 @@
 package objstore
 
 import (
-	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -53,6 +52,7 @@ type S3 struct {
 	hedger    *hedger
 
 	callsSinceTrial atomic.Int64
+	datesEnds       atomic.Bool // see ProveDates
 	deletions       deletePace
 }
 
@@ -80,11 +80,11 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 		out, err := c.PutObject(ctx, &s3.PutObjectInput{
 			Bucket:         &s.bucket,
 			Key:            &name,
-			Body:           bytes.NewReader(data),
+			Body:           bodyOf(ctx, data),
 			ContentLength:  &size,
 			ChecksumCRC32C: &checksum,
 		}, unsignedPayload)
-		noteReply(ctx, out, err)
+		s.noteReply(ctx, out, err)
 		if err != nil {
 			return "", err
 		}

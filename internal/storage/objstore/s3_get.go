@@ -84,7 +84,7 @@ func (s *S3) getPart(ctx context.Context, name string, r Range, expected int64) 
 	header := fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1)
 	return request(ctx, s, OpGet, name, expected, func(ctx context.Context, c *s3.Client) (part, error) {
 		out, err := c.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: &name, Range: &header})
-		noteReply(ctx, out, err)
+		s.noteReply(ctx, out, err)
 		if err != nil {
 			return part{}, err
 		}
