@@ -15,4 +15,4 @@ Claims of one term are no rivals if the next term begins exactly where they end.
 
 **Cost.** Such a restore reads the unplaced blocks twice.
 
-**What remains.** With two rivals, and their late claims swept, the bucket is the same for both orders. They are skipped and salvaged: `TestARestoreFromAnOldFileKeepsTheEventsOfASlowWriter`. Left to try: the sweep could keep a late claim for as long as its blocks.
+**What remains.** With two rivals, and their late claims swept, the bucket is the same for both orders. They are skipped and salvaged: `TestARestoreFromAnOldFileKeepsTheEventsOfASlowWriter`. [The sweep now keeps late claims](bug-sweep-takes-the-late-claims-of-unfolded-events.md).

@@ -1,6 +1,9 @@
 package segment
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Copies is how many names one segment may be stored under. They differ in their last
 // character, so they fall on different parts of the store.
@@ -8,6 +11,15 @@ const Copies = 8
 
 // Name returns the name of copy 0 of a new segment, given one from cluster.Cluster.NewName.
 func Name(unique string) string { return Folder + unique + ".0" }
+
+// lateTag marks a segment that has only late claims, so that the sweep knows it without reading it.
+const lateTag = "-late"
+
+// LateName is Name for a segment that has only late claims.
+func LateName(unique string) string { return Name(unique + lateTag) }
+
+// IsLate reports whether an object is a copy of a segment with a LateName.
+func IsLate(object string) bool { return strings.Contains(object, lateTag+".") }
 
 // ParseName returns the name of copy 0 of a segment, and which copy object is. Segments from
 // before level 4 have no trailer and only one name, which is returned as it is.

@@ -69,6 +69,17 @@ func TestARestoreFromAnOldFileTakesNoClaimThatWasCut(t *testing.T) {
 			w.sweepLog()
 			w.Produce(w.a)
 		},
+		"by a term whose late claims are lost": func(w *world) {
+			w.passASlowWriter()
+			for _, object := range w.Store.Objects(segment.Folder) {
+				if segment.IsLate(object.Name) {
+					w.Must(w.Store.Delete(w.ctx, object.Name))
+				}
+			}
+			w.Pass(unsweptGenerations)
+			w.sweepLog()
+			w.Produce(w.a)
+		},
 		"by a term that the sweep has hidden": func(w *world) {
 			w.passASlowWriter()
 			w.Pass(unsweptGenerations)
@@ -133,22 +144,56 @@ func TestARestoreFromAnOldFileKeepsTheEventsFromJustBeforeARestart(t *testing.T)
 	}
 }
 
+// lostAfterASweep returns an error if a restore from an old file does not bring back what was consumed.
+func (w *world) lostAfterASweep(write func()) error {
+	file, _ := w.fileThatTheSweepOvertakes()
+	write()
+	w.Pass(unsweptGenerations)
+	w.sweepLog()
+	w.Produce(w.a)
+	before := w.consume()
+
+	w.restoreFromFile(file)
+	if after := w.consume(); !reflect.DeepEqual(before.events, after.events) {
+		return fmt.Errorf("there were %v, and there are %v", before.events, after.events)
+	}
+	return nil
+}
+
 func TestARestoreFromAnOldFileKeepsTheEventsOfASlowWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		file, _ := w.fileThatTheSweepOvertakes()
-		w.passASlowWriter()
-		w.Pass(unsweptGenerations)
-		w.sweepLog()
-		w.Produce(w.a)
-		before := w.consume()
+		w.Must(w.lostAfterASweep(w.passASlowWriter))
+	})
+}
 
-		w.restoreFromFile(file)
-		var verdict error
-		if after := w.consume(); len(after.events) < len(before.events) {
-			verdict = fmt.Errorf("%v are lost", after.lost(t, before.events))
+func TestLateClaimsAreSweptOnceTheirEventsAreFolded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.passASlowWriter()
+		w.fold(w.a, w.b)
+		w.Pass(unsweptGenerations)
+		w.Produce(w.a)
+		w.sweepLog()
+		if left := w.Store.Objects(segment.Folder); len(left) != 1 {
+			t.Errorf("%v are left", left)
 		}
-		knownbug.Shows(t, verdict)
+	})
+}
+
+// A bucket that has lost a late claim, which put them the other way round, is the same.
+func TestARestoreFromAnOldFileKeepsATermsLastTwoSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		knownbug.Shows(t, w.lostAfterASweep(func() {
+			_, first := w.Upload(w.a)
+			_, second := w.Upload(w.a)
+			w.Must(first())
+			w.Must(second())
+			w.commitEntries(lane.Band(0).Opener(w.newest(0), 1, 0))
+			w.Produce(w.b)
+			w.fold(w.b)
+		}))
 	})
 }
 

@@ -33,7 +33,7 @@ func (b Bucket) put(ctx context.Context, name string, data []byte, twinned bool)
 
 // PutClaims stores a segment that holds only claims, for a sequencer, and returns its name.
 func (b Bucket) PutClaims(ctx context.Context, claims [][]byte) (string, error) {
-	name := b.newName()
+	name := segment.LateName(b.Cluster.NewName())
 	stored, err := b.put(ctx, name, segment.AppendTrailer(nil, claims), true)
 	return segment.CopyName(name, stored), err
 }

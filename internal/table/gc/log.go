@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +30,11 @@ const (
 	// Checkpoints' objects linger beyond the horizon for the grace period, and this
 	// at most. Old retries are found by the trimmed entries among them: see lane.Log.Trace.
 	maxCheckpointLinger = time.Hour
+
+	// A late claim's blocks are at most lateReach generations older, since its commit compares them with the horizon.
+	// They are newer only by as much as the sequencer's generation trails the writer's, for which lateLead allows.
+	lateReach = 60
+	lateLead  = 10
 )
 
 // SweepLog makes one pass over segments and checkpoints.
@@ -135,15 +141,17 @@ type lackedSpill struct {
 // A nameSet holds a hash of each name. A collision only keeps an object until
 // the next pass, which has another seed. It is safe for concurrent use.
 //
-// All copies of a segment count as one name: the store may lose the one that an entry names.
+// All copies of a segment count as one name: the store may lose the one that an entry names. And the late
+// claims around an unfolded segment count with it: a restore without images has nothing else to place it by.
 type nameSet struct {
-	seed   maphash.Seed
-	mu     sync.Mutex
-	hashes map[uint64]struct{}
+	seed     maphash.Seed
+	mu       sync.Mutex
+	hashes   map[uint64]struct{}
+	unfolded map[cluster.Generation]bool // those of the segments
 }
 
 func newNameSet() *nameSet {
-	return &nameSet{seed: maphash.MakeSeed(), hashes: map[uint64]struct{}{}}
+	return &nameSet{seed: maphash.MakeSeed(), hashes: map[uint64]struct{}{}, unfolded: map[cluster.Generation]bool{}}
 }
 
 func (n *nameSet) hash(name string) uint64 {
@@ -155,7 +163,14 @@ func (n *nameSet) add(names ...string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, name := range names {
-		n.hashes[n.hash(name)] = struct{}{}
+		hash := n.hash(name)
+		if _, known := n.hashes[hash]; known {
+			continue
+		}
+		n.hashes[hash] = struct{}{}
+		if g, ours := cluster.GenerationOf(name); ours && strings.HasPrefix(name, segment.Folder) {
+			n.unfolded[g] = true
+		}
 	}
 }
 
@@ -174,7 +189,17 @@ func (n *nameSet) has(name string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	_, found := n.hashes[n.hash(name)]
-	return found
+	return found || segment.IsLate(name) && n.isNearUnfolded(name)
+}
+
+func (n *nameSet) isNearUnfolded(name string) bool {
+	own, _ := cluster.GenerationOf(name)
+	for g := max(own, lateReach) - lateReach; g <= own+lateLead; g++ {
+		if n.unfolded[g] {
+			return true
+		}
+	}
+	return false
 }
 
 // sweepFolder deletes what is not needed from a folder whose names sort by

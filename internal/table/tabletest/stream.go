@@ -127,7 +127,7 @@ func (w *World) commit(generation cluster.Generation, offers []*offer) error {
 		txn.Parts = append(txn.Parts, band.Append(o.claim.Position-1, [][]byte{o.claim.Encode()}))
 	}
 	if late != nil {
-		w.Must(w.Store.Put(w.ctx, segment.Name(w.Cluster.NewName()), segment.AppendTrailer(nil, late)))
+		w.Must(w.Store.Put(w.ctx, segment.LateName(w.Cluster.NewName()), segment.AppendTrailer(nil, late)))
 	}
 	if _, err := w.Cluster.Commit(w.ctx, generation, txn); err != nil {
 		return err

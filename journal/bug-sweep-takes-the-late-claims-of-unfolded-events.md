@@ -1,0 +1,17 @@
+# The sweep took the late claims of unfolded events (narrowed)
+
+**Who found it.** The author of [an earlier fix](bug-restore-from-a-file-skips-a-terms-last-events.md), as what that left.
+
+**How it showed.** A sequencer passed a slow writer beside a table that lagged. A minute later the catalog and all images were lost, and a restore from a file made a hole of both writers' events.
+
+**Cause.** Their order was in late claims, whose segments no entry names. So the sweep took those at the horizon.
+
+**Fix.** Such a segment has `-late` in its name, and stays while an unfolded segment is up to 60 generations older, or 10 newer. Reading trailers instead would be exact, for a GET of every swept segment while any table lags.
+
+**Tests.** `TestARestoreFromAnOldFileKeepsTheEventsOfASlowWriter` and `TestLateClaimsAreSweptOnceTheirEventsAreFolded`.
+
+**Cost.** Some small objects stay for as long as a table lags.
+
+**What remains.** A term's last two claims, if the next term's first is swept: `TestARestoreFromAnOldFileKeepsATermsLastTwoSegments`.
+A restore could now infer from the absence of late claims that they were not cut. But one lost object would then swap two events' offsets in silence, where today both are salvaged.
+Left to try: each new term could store the last claim before it, as proof of its commit.
