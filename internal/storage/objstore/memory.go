@@ -43,6 +43,9 @@ func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
 		return fmt.Errorf("put %s: %w", name, err)
 	}
 	data = bytes.Clone(data)
+	if _, err := checksumOf(ctx, name, data); err != nil {
+		return err
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.objects[name] = data

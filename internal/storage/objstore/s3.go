@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"net"
 	"net/http"
@@ -72,7 +71,10 @@ func NewS3(ctx context.Context, cfg S3Config) (*S3, error) {
 
 // Put implements Store. The server checks the body against a CRC32C.
 func (s *S3) Put(ctx context.Context, name string, data []byte) error {
-	sum := crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
+	sum, err := checksumOf(ctx, name, data)
+	if err != nil {
+		return err
+	}
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
 	size := int64(len(data))
 	choice := choiceOf(ctx, name)

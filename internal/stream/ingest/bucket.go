@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"hash/crc32"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -18,14 +19,14 @@ type Bucket struct {
 func (b Bucket) newName() string { return segment.Name(b.Cluster.NewName()) }
 
 // put stores a segment within the lease, and returns which of its copies has it.
-func (b Bucket) put(ctx context.Context, name string, data []byte, twinned bool) (uint8, error) {
+func (b Bucket) put(ctx context.Context, name string, data []byte, checksum uint32, twinned bool) (uint8, error) {
 	ctx = objstore.Foreground(ctx)
 	if twinned {
 		ctx = objstore.Urgent(ctx)
 	}
 	var stored int
 	err := b.Cluster.Leased(ctx, func(ctx context.Context) (err error) {
-		stored, err = objstore.PutAny(ctx, b.Store, segment.CopyNames(name), data)
+		stored, err = objstore.PutAny(objstore.Expecting(ctx, checksum), b.Store, segment.CopyNames(name), data)
 		return err
 	})
 	return uint8(stored), err
@@ -34,7 +35,8 @@ func (b Bucket) put(ctx context.Context, name string, data []byte, twinned bool)
 // PutClaims stores a segment that holds only claims, for a sequencer, and returns its name.
 func (b Bucket) PutClaims(ctx context.Context, claims [][]byte) (string, error) {
 	name := segment.LateName(b.Cluster.NewName())
-	stored, err := b.put(ctx, name, segment.AppendTrailer(nil, claims), true)
+	data := segment.AppendTrailer(nil, claims)
+	stored, err := b.put(ctx, name, data, crc32.Checksum(data, castagnoli), true)
 	return segment.CopyName(name, stored), err
 }
 

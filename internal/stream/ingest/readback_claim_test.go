@@ -1,7 +1,6 @@
 package ingest_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestNoRestoreAdoptsASegmentThatChangedInMemory(t *testing.T) {
@@ -27,10 +25,8 @@ func TestNoRestoreAdoptsASegmentThatChangedInMemory(t *testing.T) {
 
 		// The newest image is from before that batch.
 		image := claims.Anchor{Era: cluster.Era(newest.Era), Heads: map[lane.Band]claims.Head{id.Band(): claims.HeadOf(newest)}}
-		var verdict error
 		if sequel := must(claims.Follow(t.Context(), r.store, image)).Bands[id.Band()]; sequel != nil && len(sequel.Entries) > 0 {
-			verdict = fmt.Errorf("the bucket has a sound claim on %s, which is damaged", sequel.Entries[0].Object())
+			t.Errorf("the bucket has a sound claim on %s, which is damaged", sequel.Entries[0].Object())
 		}
-		knownbug.Shows(t, verdict)
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // An upload is one segment, from its flush until its batches are answered.
@@ -80,16 +81,22 @@ func (w *Writer) store(ctx context.Context, u *upload) error {
 	w.metrics.claimSeconds.Observe(time.Since(offered).Seconds())
 	w.metrics.lateClaims.Add(float64(len(u.offers) - len(claims)))
 	data := segment.AppendTrailer(blocks, claims)
+	// A segment that has changed since it was read back must not be stored, or a restore would follow its claims.
+	checksum = crc32.Update(checksum, castagnoli, data[len(blocks):])
 
 	began := time.Now()
-	stored, err := w.bucket.put(ctx, u.name, data, u.twinned)
+	stored, err := w.bucket.put(ctx, u.name, data, checksum, u.twinned)
+	if errors.Is(err, objstore.ErrChanged) {
+		w.endUpload(began, err)
+		return w.mismatch(err)
+	}
 	w.endUpload(began, err)
 	if err != nil {
 		return fmt.Errorf("the object store failed: %w", err)
 	}
-	// The store has checked that it got data. This shows that data is what was read back.
-	if crc32.Checksum(data[:len(blocks)], castagnoli) != checksum {
-		return w.mismatch(errors.New(u.name + " changed in memory before it was uploaded"))
+	// Not every store checks the sum that it is sent.
+	if crc32.Checksum(data, castagnoli) != checksum {
+		return w.mismatch(errors.New(u.name + " changed in memory while it was uploaded"))
 	}
 	w.sequencers.stored(u, stored)
 
