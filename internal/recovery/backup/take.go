@@ -20,6 +20,9 @@ const (
 	// A request asks for pagesAtOnce, which is 6 MiB at the peak, and maxParallelPages are under way at once.
 	pagesAtOnce      = 16
 	maxParallelPages = 4
+
+	// afterKey makes of a key the first that follows it.
+	afterKey = "\x00"
 )
 
 // Take reads a backup: all recorded keys, but of entries only those that a restore
@@ -118,7 +121,7 @@ func readPages(ctx context.Context, cat catalog.Reader, at catalog.Revision, ran
 				}
 			}
 			if len(items) == pageEntries {
-				ranges = append(ranges, catalog.Range{Start: items[len(items)-1].Key + "\x00", End: pages[i].End})
+				ranges = append(ranges, catalog.Range{Start: items[len(items)-1].Key + afterKey, End: pages[i].End})
 			}
 		}
 	}

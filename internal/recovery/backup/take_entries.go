@@ -60,9 +60,13 @@ func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.
 	for _, key := range slices.Sorted(maps.Keys(orders)) {
 		ranges = append(ranges, orders[key].wanted())
 	}
+	entries, err := pinEntries(ctx, cat, at, ranges)
+	if err != nil {
+		return err
+	}
 	// chooseWhole only estimates, and an order of which one entry does not fit has no use for the others.
 	room := 2 * maxWholeBytes
-	return readPages(ctx, cat, at, ranges, func(item catalog.Item) error {
+	return readPages(ctx, entries, at, entries.ranges, func(item catalog.Item) error {
 		key, position := placeOf(item.Key)
 		o := orders[key]
 		e, err := decodeStored(item)
