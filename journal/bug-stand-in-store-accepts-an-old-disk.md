@@ -22,4 +22,14 @@ Only the last was built.
 
 **Tests.** `TestNodeRefusesAnOlderCopyOfItsOwnDisk`, and `TestNodeRefusesAnOlderCopyOfItsWholeVolume`, which is expected to fail.
 
-Independent testing of the fix found one more case: a copy that an earlier release wrote has no tallies, and passes. A folder that was only rolled back to that release looks the same, and must be served. `TestNodeRefusesACopyOfItsDiskThatAnEarlierReleaseWrote` shows it.
+## A copy that an earlier release wrote
+
+**Found by** independent testing of the fix. Such a copy has no tallies, and passed.
+
+**Cause.** A folder that was only rolled back to that release has none either, and must be served.
+
+**Fix.** The empty file `objects/puts-counted` lies where earlier releases remove nothing. Once it is durable the outer file says so, and a folder that has neither it nor tallies is refused.
+
+**Tests.** `TestNodeRefusesACopyOfItsDiskThatAnEarlierReleaseWrote` and `TestNodeServesItsOwnDiskAfterAnEarlierReleaseHasHadIt`.
+
+**Cost.** One sync at each start.

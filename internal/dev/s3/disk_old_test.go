@@ -65,7 +65,34 @@ func TestNodeRefusesAnOlderCopyOfItsWholeVolume(t *testing.T) {
 	knownbug.Shows(t, startOnOlderCopy(t, filepath.Dir))
 }
 
-// Such a copy has no tallies, like a folder that was rolled back to the earlier release and has lost nothing.
 func TestNodeRefusesACopyOfItsDiskThatAnEarlierReleaseWrote(t *testing.T) {
-	knownbug.Shows(t, startOnOlderCopy(t, filepath.Clean, "*/*puts-*", "*/*/*puts-*"))
+	if err := startOnOlderCopy(t, filepath.Clean, "*/*puts-*", "*/*/*puts-*"); err != nil {
+		t.Error(err)
+	}
+}
+
+// An earlier release takes the tallies for drafts, and removes them.
+func TestNodeServesItsOwnDiskAfterAnEarlierReleaseHasHadIt(t *testing.T) {
+	store := s3test.Start(t, 1)
+	cfg := store.Nodes[0].Config
+	cfg.Registerer = nil
+	cfg.Dir = filepath.Join(t.TempDir(), "disk")
+	if err := s3.Format(cfg.Dir, cfg.Identity); err != nil {
+		t.Fatal(err)
+	}
+	for range 3 {
+		node, err := s3.New(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		node.ServeHTTP(httptest.NewRecorder(), signed(store.URLs[0], "PUT", "key", "data"))
+		node.Close()
+		tallies, _ := filepath.Glob(filepath.Join(cfg.Dir, "*/*/*puts-*"))
+		for _, tally := range tallies {
+			err = errors.Join(err, os.Remove(tally))
+		}
+		if err != nil || len(tallies) == 0 {
+			t.Fatal(tallies, err)
+		}
+	}
 }

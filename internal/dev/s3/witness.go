@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,6 +18,13 @@ import (
 // A name needs no sync beyond that of the PUT's folder. Earlier releases take it for a draft.
 const tallyPrefix = draftPrefix + "puts-"
 
+// countedFile is an empty one beside the shards, which earlier releases leave alone. It tells a folder whose tallies
+// they have removed from a copy that never had any. The file beside the folder says countedTag once that is durable.
+const (
+	countedFile = "puts-counted"
+	countedTag  = " counted"
+)
+
 // A witness tells a disk from an older copy of it, which would answer "no such key" for objects that it has confirmed.
 // Nothing in the folder can, so a file beside the folder has the number of the newest confirmed PUT.
 //
@@ -25,6 +34,7 @@ type witness struct {
 	file    *os.File          // nil if the folder's parent takes none
 	tallies map[string]*tally // by the shard's path
 	puts    atomic.Uint64
+	tag     string // countedTag, or empty
 
 	mu        sync.Mutex
 	confirmed uint64
@@ -75,7 +85,10 @@ func (w *witness) open(dir string) error {
 		w.confirmed, _ = strconv.ParseUint(digits, 10, 64)
 	}
 
-	if w.puts.Load() == 0 {
+	counted := filepath.Join(dir, objectsDir, countedFile)
+	_, err = os.Stat(counted)
+	predatesCount := errors.Is(err, fs.ErrNotExist) && w.confirmed > 0 && strings.Contains(string(stored), w.id.String()+countedTag)
+	if w.puts.Load() == 0 && !predatesCount {
 		// The disk is new, or an earlier release had it last.
 		w.puts.Store(w.confirmed)
 		_, err := w.tally(shardPath(dir, 0))
@@ -87,6 +100,10 @@ func (w *witness) open(dir string) error {
 		return fmt.Errorf("%s is an older copy of the disk of %v, and lacks objects that it has confirmed; refusing to serve. "+
 			"Put its newest disk back or, only if the catalog was put back with it, delete %s", dir, w.id, path)
 	}
+	if err := cmp.Or(os.WriteFile(counted, nil, 0o600), syncPath(filepath.Dir(counted))); err != nil {
+		return fmt.Errorf("%w: %w", errNoWitness, err)
+	}
+	w.tag = countedTag
 	return nil
 }
 
@@ -112,7 +129,7 @@ func (w *witness) confirm(number uint64) {
 	defer w.mu.Unlock()
 	if w.file != nil && number > w.confirmed {
 		w.confirmed = number
-		_, _ = w.file.WriteAt(fmt.Appendf(nil, "%020d %v\n", number, w.id), 0) // the object is safe all the same
+		_, _ = w.file.WriteAt(fmt.Appendf(nil, "%020d %v%s\n", number, w.id, w.tag), 0) // the object is safe all the same
 	}
 }
 
