@@ -21,6 +21,6 @@ For offsets that no known file has, as in a restore from an old backup, all the 
 
 **Tests.** `TestARepairBringsNoDeletedKeyBack` and `TestARestoreFromAnOldFileBringsNoDeletedKeyBack`. Both also keep a live key.
 
-**Cost.** Each compacted file takes one more PUT, of about two bytes for each stretch of holes, and its runs with holes are decoded once more. That was not measured. Nothing scrubs the maps.
+**Cost.** Each compacted file takes one more PUT, of about two bytes for each stretch of holes, and its runs with holes are decoded once more. That was not measured.
 
-**What remains.** A file without a map, because an earlier release wrote it or both are lost: `TestARepairWithoutAHoleMapBringsNoDeletedKeyBack`. No object then says which row was deleted.
+**What remains.** A file that is lost before [scrubbing has made its map](bug-compacted-files-stay-without-a-hole-map.md): `TestARepairWithoutAHoleMapBringsNoDeletedKeyBack`. No object then says which row was deleted.

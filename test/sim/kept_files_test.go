@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -89,6 +91,33 @@ func TestARepairWithoutAHoleMapBringsNoDeletedKeyBack(t *testing.T) {
 			verdict = fmt.Errorf("key %s is back", first.Key)
 		}
 		knownbug.Shows(l.t, verdict)
+	})
+}
+
+func TestScrubbingGivesACompactedFileItsHoleMap(t *testing.T) {
+	withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
+		ctx := l.t.Context()
+		l.ScrubBytesPerS = 1 << 20
+		l.restartAll(l.nodes)
+		wantMapsBack := func() {
+			name := index.HoleMapName(l.files()[0].Object)
+			want := must(l.store.Memory.Get(ctx, name, objstore.Whole))
+			for _, harm := range []func() error{
+				func() error { return l.store.Memory.Delete(ctx, name) },
+				func() error { return l.store.Memory.Put(ctx, name, want[:len(want)-1]) },
+			} {
+				must(0, harm())
+				time.Sleep(time.Minute) // in simulated time
+				if got, err := l.store.Memory.Get(ctx, name, objstore.Whole); !bytes.Equal(got, want) {
+					l.t.Errorf("the map was %x, and is %x: %v", want, got, err)
+				}
+			}
+		}
+		l.write("a=1 b=1 c=1")
+		l.write("a b=2")
+		l.expect(4*time.Minute, "2:c=1 4:b=2")
+		time.Sleep(2 * time.Minute) // for the last merge
+		wantMapsBack()
 	})
 }
 

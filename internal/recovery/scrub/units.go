@@ -208,15 +208,22 @@ func (s *Scrubber) verifyTable(ctx context.Context, id topic.ID) error {
 	}
 
 	var seen inspect.Record
-	_, err = inspect.WalkIndex(ctx, index.NewReader(s.store, indexCacheBytes), t, table.Root, seen.Witness(), nil)
+	compacted := map[string]*index.Node{}
+	_, err = inspect.WalkIndex(ctx, index.NewReader(s.store, indexCacheBytes), t, table.Root, seen.Witness(), func(_ index.Band, file *index.Node) {
+		if needsHoleMap(file) {
+			compacted[index.HoleMapName(file.Object)] = file
+		}
+	})
 	if err != nil || seen.Wrong != nil {
 		return cmp.Or(err, seen.Wrong)
 	}
 	faults, err := seen.Claims.Against(ctx, s.store, snapshot.Folder(id))
 	if len(faults) > 0 {
 		return faults[slices.Min(slices.Collect(maps.Keys(faults)))]
+	} else if err != nil {
+		return err
 	}
-	return err
+	return s.addHoleMaps(ctx, compacted)
 }
 
 func (s *Scrubber) verifyFile(ctx context.Context, band index.Band, u unit) error {
@@ -264,7 +271,7 @@ func (s *Scrubber) verifyFile(ctx context.Context, band index.Band, u unit) erro
 	if err != nil {
 		return fmt.Errorf("%s: %w", file.Object, err)
 	}
-	return nil
+	return s.verifyHoleMap(ctx, file, data)
 }
 
 // isSampled picks the files that are rendered too, to find a release that reads sound files wrongly.
