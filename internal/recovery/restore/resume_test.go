@@ -146,6 +146,7 @@ func TestARestoreFromAnOldFileKeepsTheEventsFromJustBeforeARestart(t *testing.T)
 
 // lostAfterASweep returns an error if a restore from an old file does not bring back what was consumed.
 func (w *world) lostAfterASweep(write func()) error {
+	w.Witnesses = true
 	file, _ := w.fileThatTheSweepOvertakes()
 	write()
 	w.Pass(unsweptGenerations)

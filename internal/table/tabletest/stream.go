@@ -109,6 +109,9 @@ func (w *World) claim(band lane.Band, name string, o *offer) []byte {
 	era, _ := w.Cluster.CurrentEra()
 	claim, err := t.claimed.Claim(uint64(era), name, nowMs, entries)
 	w.Must(err)
+	if w.Witnesses {
+		claim = claim.Witnessing(t.committed.Position)
+	}
 	o.claim = claim
 	t.claimed = claim
 	return claim.Encode()

@@ -39,6 +39,8 @@ type World struct {
 	Logger  *slog.Logger
 	// Padding is how many zeros follow the name of its segment in an event's value.
 	Padding int
+	// Witnesses has claims say how far their band is committed, as they do from format level 5.
+	Witnesses bool
 	// Value, if set, takes the place of that name.
 	Value string
 	// Headers are those of every event.
