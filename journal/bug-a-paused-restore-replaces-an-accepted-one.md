@@ -13,3 +13,4 @@ When the second went on, it stopped the cluster and overwrote its catalog. Event
 
 **Cost.** One more reading of the images when a waiting restore is done again. The cluster is still stopped until the second restore is accepted: a write to the bucket cannot be made to depend on the catalog.
 `TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedStopsNoCluster` shows that, and is expected to fail.
+The second restore could withdraw the first one's token in the catalog before it marks the bucket. But the cluster would then be read-only from that moment until the same acceptance, which is longer.

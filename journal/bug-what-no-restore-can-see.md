@@ -6,7 +6,7 @@
 
 Each value is in two images, but the second comes only with the next change. Until then one lost object and a lost catalog let a denied user read again.
 The first image of a change to topics, schemas, users or quotas is now stored twice before that is confirmed: `TestNoOneObjectThatIsLostWithTheCatalogUndoesAConfirmedDenial`. It costs such a change the slower of two PUTs.
-A change that only deletes a key of a user, schema or quota, and a group's reset, still get one copy.
+A deletion counts too, since every change rewrites a key of its family. A group's reset still gets one copy.
 
 With every copy lost, the bucket is the one from before the change. With every copy damaged, the account says so, but nothing has the value.
 
@@ -14,6 +14,12 @@ With every copy lost, the bucket is the one from before the change. With every c
 
 The restore then gets the same answers as from a cluster that died a moment earlier. There it must leave no hole, since offsets are promised to be dense. So it cannot leave one here.
 A second copy of every segment would move the limit to two lost objects, for twice the log's PUTs and bytes. That was not built.
+
+## A hole though nothing was lost
+
+This is the other side of the same blindness. A later segment is in the bucket, and an earlier one is not. Either that never arrived, and nobody has seen their offsets. Or both were acknowledged, and it was lost.
+The buckets are the same, and the catalog is gone. So any rule fails one of `TestARestoreLeavesNoHoleForASegmentThatNeverArrived` and `TestTheOffsetsFromALostSegmentOnBecomeAHoleAndTheEventsAreSalvaged`.
+We keep the hole: consumers pass over it, while a reused offset loses them an event. Only an object that is stored between commit and acknowledgement could tell, and [one more round trip there](bug-frozen-node-acknowledges-after-a-restore.md) broke the promises about failover.
 
 ## A frozen node acknowledges after a restore
 

@@ -21,6 +21,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/table/gc"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func (w *world) newest(band lane.Band) *lane.BandEntry {
@@ -67,6 +68,21 @@ func TestTheOffsetsFromALostSegmentOnBecomeAHoleAndTheEventsAreSalvaged(t *testi
 	if want := map[string]bool{"a/0/" + stranded: true, "a/1/" + stranded: true}; !maps.Equal(after.salvaged, want) {
 		t.Errorf("%v are salvaged", after.salvaged)
 	}
+}
+
+// The bucket is the same as in the test above, where all those offsets were acknowledged.
+func TestARestoreLeavesNoHoleForASegmentThatNeverArrived(t *testing.T) {
+	w := newWorld(t)
+	w.Produce(w.a, w.b)
+	slow, _ := w.Upload(w.a)
+	w.Upload(w.a)
+	w.Must(w.Store.Delete(w.ctx, slow))
+
+	var verdict error
+	if account := w.restore(); strings.Contains(account, "0:2+2") {
+		verdict = errors.New("offsets that nobody has seen are a hole")
+	}
+	knownbug.Shows(t, verdict)
 }
 
 // The sweep has judged a segment whose claim was never committed, and is paused until after the restore.
