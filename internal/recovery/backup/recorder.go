@@ -17,6 +17,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -57,11 +58,12 @@ type Recorder struct {
 	known             atomic.Pointer[storedCursor] // the last that cursors has read
 	roots             recordedRoots
 
-	stepping      *semaphore.Weighted // guards the next two
-	idleAt        catalog.Revision
-	markedDeleted map[topic.ID]bool
-	copying       *semaphore.Weighted // held while entries are copied, and guards forgotAt
-	forgotAt      time.Time
+	stepping        *semaphore.Weighted // guards the next two
+	idleAt          catalog.Revision
+	markedDeleted   map[topic.ID]bool
+	markedMilestone schema.ID
+	copying         *semaphore.Weighted // held while entries are copied, and guards forgotAt
+	forgotAt        time.Time
 
 	complaints        rate.Sometimes
 	images, bytes     *prometheus.CounterVec
@@ -221,6 +223,9 @@ func (r *Recorder) step(ctx context.Context) (cursor, error) {
 	switch {
 	case d.news:
 		if err := r.store(ctx, d.image); err != nil {
+			return cursor{}, err
+		}
+		if err := r.markSchemaIDs(ctx, d); err != nil {
 			return cursor{}, err
 		}
 		if err := r.markDeletions(ctx, d); err != nil {

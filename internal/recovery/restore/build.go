@@ -172,7 +172,8 @@ func (b *builder) copyKeys(ctx context.Context) error {
 			return err
 		}
 	}
-	skip, first, last, err := schema.SkipIDs(b.Root.In(schema.Keys), int(b.epoch.Identity().Epoch-b.Root.Cluster.Epoch))
+	epochs := int(b.epoch.Identity().Epoch - b.Root.Cluster.Epoch)
+	skip, first, last, err := schema.SkipIDs(b.Root.In(schema.Keys), epochs, backup.SchemaMilestone(maps.Keys(b.objects)))
 	if err != nil {
 		return err
 	}

@@ -20,11 +20,28 @@ func TestARestoreFromBeforeAnotherSkipsThatOnesSchemaIDs(t *testing.T) {
 		cfg := w.config(cat)
 		cfg.Backups = []*backup.Image{file}
 		w.Must(Accept(w.ctx, cat, w.Store, token(must(Run(w.ctx, cfg)))))
-		_, first, _, err := schema.SkipIDs(must(cat.Read(w.ctx, catalog.Latest, schema.Keys)).Ranges[0], 1)
+		_, first, _, err := schema.SkipIDs(must(cat.Read(w.ctx, catalog.Latest, schema.Keys)).Ranges[0], 1, 0)
 		w.Must(err)
 		next = append(next, first)
 	}
 	if next[1] < next[0]+1_000_000 {
 		t.Errorf("the restores go on from ids %v", next)
+	}
+}
+
+func TestARestoreFromBeforeAnImportSkipsItsSchemaIDs(t *testing.T) {
+	const imported = 7_654_321
+	w := newWorld(t)
+	file := must(backup.Take(w.ctx, w.Catalog))
+	// This moves the ids on as an import does.
+	reserve, _, last, err := schema.SkipIDs(must(w.Catalog.Read(w.ctx, catalog.Latest, schema.Keys)).Ranges[0], 0, imported)
+	w.Must(err)
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{reserve}}))
+	w.record()
+
+	w.restoreFromFile(file)
+	_, next, _, err := schema.SkipIDs(must(w.Catalog.Read(w.ctx, catalog.Latest, schema.Keys)).Ranges[0], 1, 0)
+	if err != nil || next < last+100_000 {
+		t.Errorf("ids were given out from %d on, and now are from %d on (%v)", last+1, next, err)
 	}
 }

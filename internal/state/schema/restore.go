@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -24,14 +25,33 @@ const SentinelKey = headKey
 // id from being given to another schema, and the range that it rules out.
 //
 // epochs counts those that have begun since the backup's, this restore's included. Each may have skipped as many.
-func SkipIDs(items []catalog.Item, epochs int) (op catalog.Op, first, last ID, err error) {
+// reached is the highest Milestone that any of them is known to have passed.
+func SkipIDs(items []catalog.Item, epochs int, reached ID) (op catalog.Op, first, last ID, err error) {
 	s := new(Set).next(items)
 	if err := s.Damage(); err != nil {
 		return op, 0, 0, err
 	}
 	h := s.head
-	h.Skipped = ID(min(int64(s.lastID)+int64(epochs)*restoreGap, math.MaxInt32-1))
+	beyond := max(int64(s.lastID)+int64(epochs)*restoreGap, int64(reached)+restoreGap)
+	h.Skipped = ID(min(beyond, math.MaxInt32-1))
 	return catalog.Put(headKey, headFormat.Marshal(h)), s.lastID + 1, h.Skipped, nil
+}
+
+// Milestone returns the highest id that is given out or reserved, rounded down so far that it seldom
+// changes but by an import or a restore. It needs the keys of Keys, and only SentinelKey's value.
+func Milestone(items []catalog.Item) ID {
+	const step = restoreGap / 2
+	var last ID
+	for _, item := range items {
+		var h head
+		if item.Key == headKey && headFormat.Unmarshal(item.Value, &h) == nil {
+			last = max(last, h.Skipped)
+		}
+		if id, err := strconv.ParseInt(strings.TrimPrefix(item.Key, idPrefix), 10, 32); err == nil {
+			last = max(last, ID(id))
+		}
+	}
+	return last - last%step
 }
 
 // Merge is for a restore that has all items of Keys from one time, and only some from a later one.
