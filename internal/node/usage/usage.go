@@ -97,12 +97,16 @@ func open(ctx context.Context, c *cluster.Cluster, log *slog.Logger) (*topic.Reg
 
 // PlanSchemas returns what a purge would remove, and the registry that carries it out.
 func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix string, log *slog.Logger) (*schema.Registry, schema.Purge, error) {
-	_, schemas, tables, err := open(ctx, c, log)
+	topics, schemas, tables, err := open(ctx, c, log)
 	if err != nil {
 		return nil, schema.Purge{}, err
 	}
 	var inTable []shred.SchemaName
-	for _, table := range tables {
+	for id, table := range tables {
+		if t := topics.Current().ByID(id); t != nil && !schema.ListsAllNamed(table.Layout) {
+			return nil, schema.Purge{}, fmt.Errorf("the events of topic %s name more schemas of other topics than its table lists, "+
+				"so none is known to be unused; delete that topic first, or raise the limit on schemas", t.Name)
+		}
 		for _, plan := range table.Layout.Plans {
 			inTable = append(inTable, shred.SchemaName{ID: plan.SchemaID})
 		}

@@ -37,3 +37,24 @@ func TestNoSchemaIsFreedThatATablesEventsName(t *testing.T) {
 		t.Errorf("schemas %v would be removed, and only %d is unused (%v)", purge.Schemas, unused, err)
 	}
 }
+
+func TestNoSchemaIsFreedWhileATableMayNameMoreThanItLists(t *testing.T) {
+	var full []shred.SchemaName
+	for id := range 64 {
+		full = append(full, shred.SchemaName{ID: 100 + id})
+	}
+	for _, layout := range []shred.Layout{{Version: 1, Foreign: full}, {Version: 1, ForeignKeys: full}} {
+		w := tabletest.New(t, time.Minute)
+		deadLetters := w.Create("dead-letters", 1)
+		_, registry, _, err := open(t.Context(), w.Cluster, w.Logger)
+		w.Must(err)
+		_, err = registry.Register(t.Context(), "orders-old", schema.Draft{Text: `"double"`})
+		w.Must(err)
+		_, err = w.Catalog.Commit(t.Context(), w.Table(deadLetters).SetLayout(layout))
+		w.Must(err)
+
+		if _, purge, err := PlanSchemas(t.Context(), w.Cluster, "", "orders-", w.Logger); err == nil {
+			t.Errorf("schemas %v would be removed", purge.Schemas)
+		}
+	}
+}
