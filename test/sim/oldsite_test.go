@@ -2,15 +2,18 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestAnOldSiteThatCannotReachTheBucketTellsNoEndAfterARestore(t *testing.T) {
@@ -39,5 +42,53 @@ func TestAnOldSiteThatCannotReachTheBucketTellsNoEndAfterARestore(t *testing.T) 
 		}
 		l.end()
 		l.catalog = restored // for the final check
+	})
+}
+
+// withOldSite calls ask once a restore has been accepted, of which the nodes cannot hear. Group g is at offset 1.
+func withOldSite(t *testing.T, ask func(l *ledger, client *kgo.Client, at kadm.Offsets)) {
+	withLedger(t, time.Minute, nil, func(l *ledger) {
+		l.write("a=1")
+		client := l.newClient()
+		defer client.Close()
+		var at kadm.Offsets
+		at.AddOffset(ledgerTopic, 0, 1, -1)
+		must(0, kadm.NewClient(client).CommitAllOffsets(l.t.Context(), "g", at))
+		time.Sleep(time.Minute) // for the transcript
+		for _, n := range l.nodes {
+			n.process().store.SetHook(func(context.Context, objstore.Call, func() error) error { return objstore.ErrInjected })
+		}
+		time.Sleep(time.Minute) // for the uploads that are under way
+		restored := catalog.NewMemory()
+		must(0, l.restoreInto(restored))
+
+		ask(l, client, at)
+		l.end()
+		l.catalog = restored // for the final check
+	})
+}
+
+func TestAnOldSiteConfirmsNoResetAndTellsNoOffset(t *testing.T) {
+	withOldSite(t, func(l *ledger, client *kgo.Client, at kadm.Offsets) {
+		ctx, admin := l.t.Context(), kadm.NewClient(client)
+		if admin.CommitAllOffsets(ctx, "g", at) == nil {
+			l.t.Error("a reset is confirmed")
+		}
+		if offsets, err := admin.FetchOffsets(ctx, "g"); err == nil && offsets.Error() == nil {
+			l.t.Errorf("the group is said to be at %v", offsets)
+		}
+		if starts, err := admin.ListStartOffsets(ctx, ledgerTopic); err == nil && starts.Error() == nil {
+			l.t.Errorf("the log is said to start at %v", starts)
+		}
+	})
+}
+
+func TestAnOldSiteCallsNoTopicUnknown(t *testing.T) {
+	withOldSite(t, func(l *ledger, client *kgo.Client, _ kadm.Offsets) {
+		var verdict error
+		if topics, _ := kadm.NewClient(client).ListTopics(l.t.Context(), "later"); errors.Is(topics["later"].Err, kerr.UnknownTopicOrPartition) {
+			verdict = errors.New("a topic that the restored cluster may have is called unknown")
+		}
+		knownbug.Shows(l.t, verdict)
 	})
 }

@@ -191,13 +191,16 @@ func (c *Cluster) Leased(ctx context.Context, put func(context.Context) error) e
 // ConfirmEpoch returns nil if no restore had been accepted when it was called. An old catalog that is
 // still up knows nothing of a restore, so it cannot tell where a partition ends without this.
 func (c *Cluster) ConfirmEpoch(ctx context.Context) error {
-	if c.lease.wasRenewedWithin(leaseTime) {
+	if c.HoldsLease() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
 	return c.lease.lookNow(ctx)
 }
+
+// HoldsLease reports whether ConfirmEpoch would return nil at once.
+func (c *Cluster) HoldsLease() bool { return c.lease.wasRenewedWithin(leaseTime) }
 
 // lookNow returns nil if a look that began after the call has found no end mark.
 func (l *lease) lookNow(ctx context.Context) error {

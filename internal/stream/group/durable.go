@@ -153,6 +153,7 @@ type Receipt struct {
 	milestone catalog.Revision
 	note      pendingNote
 	hurried   bool // it is confirmed while its note is on the way
+	outside   bool // it may be a reset
 	deadline  time.Time
 }
 
@@ -174,7 +175,7 @@ func (c *Coordinator) inBucket(name string, milestone catalog.Revision) bool {
 
 // MustWait reports whether Confirm would block.
 func (c *Coordinator) MustWait(r Receipt) bool {
-	durable := c.inBucket(r.group, r.milestone) && c.isNoted(r)
+	durable := c.inBucket(r.group, r.milestone) && c.isNoted(r) && (!r.outside || c.cfg.Cluster.HoldsLease())
 	return !durable && time.Now().Before(r.deadline)
 }
 
@@ -185,7 +186,14 @@ func (c *Coordinator) Confirm(ctx context.Context, r Receipt) error {
 	if !c.inBucket(r.group, r.milestone) && c.cfg.Transcript.AwaitKeys(ctx, r.milestone, groupstore.KeysOf(r.group)) != nil {
 		return ErrNotDurable
 	}
-	return c.awaitNote(ctx, r)
+	if err := c.awaitNote(ctx, r); err != nil {
+		return err
+	}
+	// A reset to where the group is stores nothing. But a restored cluster may have the group elsewhere.
+	if r.outside && c.cfg.Cluster.ConfirmEpoch(ctx) != nil {
+		return ErrNotDurable
+	}
+	return nil
 }
 
 // Owed reports whether the bucket lacks one of a group's values, because that is damaged.

@@ -103,7 +103,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		}
 	}
 	c.publish(name, stored, errs)
-	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, note: k.note, hurried: hurried, deadline: commit.deadline()}, nil
+	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, note: k.note, hurried: hurried, outside: commit.fromOutside() && !hurried, deadline: commit.deadline()}, nil
 }
 
 // admitCommit checks a commit's age, and then its sender.
@@ -230,6 +230,9 @@ func (g *group) partitionsOf(offsets []Offset) membership.Partitions {
 // Fetch returns an offset for each partition: -1 where none is committed. It
 // sees every commit that was acknowledged before it was called. Any broker can answer it.
 func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Partition) ([]Offset, error) {
+	if err := c.confirmEpoch(ctx); err != nil {
+		return nil, err
+	}
 	return ask(ctx, c, name, call{stale: always, onlyReads: true}, func(g *group, _ time.Time) ([]Offset, error) {
 		offsets := make([]Offset, len(partitions))
 		for i, p := range partitions {
@@ -248,8 +251,19 @@ func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Parti
 	})
 }
 
+// confirmEpoch keeps an old catalog from telling of offsets that a restored cluster has moved.
+func (c *Coordinator) confirmEpoch(ctx context.Context) error {
+	if c.cfg.Cluster.ConfirmEpoch(ctx) != nil {
+		return kerr.CoordinatorLoadInProgress
+	}
+	return nil
+}
+
 // FetchAll is Fetch for all partitions that have an offset, in order.
 func (c *Coordinator) FetchAll(ctx context.Context, name string) ([]Offset, error) {
+	if err := c.confirmEpoch(ctx); err != nil {
+		return nil, err
+	}
 	offsets, err := ask(ctx, c, name, call{stale: always, onlyReads: true}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
 		for p, offset := range g.Offsets.All() {
 			if t := g.topics.ByID(p.Topic); t != nil {

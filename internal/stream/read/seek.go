@@ -62,10 +62,8 @@ func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
 	var refreshErr error
 	if len(bands) > 0 {
 		_, refreshErr = r.refresh(ctx, bands)
-		if refreshErr == nil {
-			refreshErr = r.confirmEpoch(ctx)
-		}
 	}
+	confirm := sync.OnceValue(func() error { return r.confirmEpoch(ctx) })
 
 	var searches []func()
 	earliest := map[*topic.Topic][]*Seek{}
@@ -73,6 +71,9 @@ func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
 		s, target := &seeks[i], seeks[i].Timestamp
 		if s.Offset, s.Timestamp = -1, -1; s.Err == nil && target != Earliest {
 			s.Err = refreshErr
+		}
+		if s.Err == nil {
+			s.Err = confirm()
 		}
 		if s.Err != nil {
 			continue
