@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -155,5 +156,22 @@ func TestARepairAfterARestoreFromAnOldFileBringsNoDeletedKeyBack(t *testing.T) {
 		}
 		l.restartAll(l.nodes)
 		l.expect(4*time.Minute, "2:c=1 4:d=1 5:b=2")
+	})
+}
+
+func TestTheAccountOfARestoreCountsTheEventsOfACompactedTable(t *testing.T) {
+	withLedger(t, time.Minute, nil, func(l *ledger) {
+		l.write("a=1 a=2 a=3")
+		l.expect(4*time.Minute, "2:a=3")
+		l.loseAndRestoreCatalog()
+		var accounts []byte
+		for _, object := range l.store.Objects(backup.RestoreFolder) {
+			if strings.HasSuffix(object.Name, ".txt") {
+				accounts = append(accounts, must(l.store.Memory.Get(l.t.Context(), object.Name, objstore.Whole))...)
+			}
+		}
+		if !bytes.Contains(accounts, []byte(": 1 events in its table")) {
+			l.t.Errorf("%s", accounts)
+		}
 	})
 }

@@ -22,6 +22,8 @@ const (
 	// firstWithClaims is the first level at which a band has one commit order, and segments have its entries.
 	// Before it each lane had its own, and acknowledgements waited for the transcript.
 	firstWithClaims level.Level = 4
+	// firstWithNotes is the first level at which a commit waits for the bucket, though it only steps forward.
+	firstWithNotes level.Level = 5
 )
 
 // rootRanges are the keys of a recovery root.
@@ -39,6 +41,9 @@ func (f *Found) HadTranscript() bool { return f.Level >= firstWithTranscript }
 func (f *Found) LacksDrains() bool {
 	return f.Root.Level >= firstWithTranscript && f.Root.Level < firstWithDrains
 }
+
+// LacksNotes reports whether the lost cluster has confirmed ordinary commits before the bucket had them.
+func (f *Found) LacksNotes() bool { return f.Level < firstWithNotes }
 
 // HadClaims reports whether the lost cluster's segments have its newest entries.
 func (f *Found) HadClaims() bool { return f.Level >= firstWithClaims }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
-	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -46,11 +45,7 @@ func (b *builder) sayEnds(p *page) {
 	p.say("Where a hole follows them, its length is added: after 7+3 the next offset is 10.")
 	for _, stored := range b.topics.All() {
 		t := b.tables[stored.ID]
-		var folded record.Offset
-		for _, end := range t.folded {
-			folded += end
-		}
-		p.say("  %s: %d events in its table, and %d more in its tail", t.Name, folded, t.tail)
+		p.say("  %s: %d events in its table, and %d more in its tail", t.Name, t.root.Iceberg.Rows, t.tail)
 		if t.revived == t.Partitions {
 			p.say("    only its table files told of it, and not of its name or settings; delete it if it had been deleted")
 		} else if t.revived > 0 {
@@ -171,14 +166,19 @@ func (b *builder) sayLostEvents(p *page) {
 }
 
 func (b *builder) sayLostChanges(p *page) {
-	if b.lacksImages() {
+	switch {
+	case b.lacksImages():
 		p.say(`  - Later changes to topics and schemas. Repeat any deletion of a topic or of records,
     and any change of a retention, that was made after the time above.
   - Later changes to users and ACLs. Withdraw again any right that was withdrawn since.
   - Later commits of groups (%d are back), and their members. They will read some
     events again. Repeat any reset or deletion of offsets that was made after the time
     above, or the group may skip events.`, len(b.groups))
-	} else {
+	case b.LacksNotes():
+		p.say(`  - No confirmed change to topics, schemas, users or ACLs.
+  - The members of groups (%d are back), and ANY CLIENT'S LAST COMMITS, which the earlier
+    release confirmed before the bucket had them. Groups will read some events again.`, len(b.groups))
+	default:
 		p.say(`  - No confirmed change to topics, schemas, users or ACLs, and no confirmed commit but these:
   - The members of groups (%d are back), and the last commits of KafkaJS and kafka-go.`, len(b.groups))
 	}
