@@ -13,5 +13,7 @@ After the restore the retry of that batch was stored again.
 
 **Cost.** A large cluster's backup now uses all of those 32 MiB, and up to twice that if the estimate of its entries was low.
 
-**Still open** if slow and quiet lanes need more together: `TestABackupHasTheProducersOfAnyNumberOfQuietLanes`. Nothing is stored twice then, since a restore now [holds](bug-checkpoint-lost-with-the-catalog.md) those producers.
+**Quiet lanes** could still need more together, and a band with under 64 entries never gets its checkpoint. Such a band is now kept whole besides the 32 MiB, which costs a backup at most those entries of each: `TestABackupHasTheProducersOfAnyNumberOfQuietLanes`.
+
+**Still open** if slow lanes need more together: `TestABackupHasTheProducersOfAnyNumberOfSlowLanes`. Nothing is stored twice then, since a restore now [holds](bug-checkpoint-lost-with-the-catalog.md) those producers.
 Without the bound a backup's memory would grow with the lanes. Keeping the transcript instead would keep every lane's entries until the slowest has a checkpoint. Neither was built.

@@ -16,6 +16,10 @@ import (
 // shrink as they are copied, so a backlog is never in memory as it is stored.
 const maxWholeBytes = 32 << 20
 
+// isShort reports whether an order may stay without a checkpoint for ever. It is then kept whole
+// besides maxWholeBytes, since the transcript of its entries will be deleted.
+func (o *order) isShort() bool { return o.newest-min(o.checkpoint, o.newest) < lane.QuietEntries }
+
 // An order is what a backup needs to know of one commit order: a band's, or up to level 3 a lane's.
 type order struct {
 	after  func(lane.Position) catalog.Range
@@ -75,6 +79,7 @@ func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.
 			return nil // a backup is better without an entry that every table has than not taken
 		case err != nil:
 			return err
+		case o.whole && position > o.checkpoint && o.isShort():
 		case o.whole && position > o.checkpoint && room > 0:
 			room -= len(item.Value)
 		case position == o.newest, o.lacks(e, position):
@@ -171,7 +176,9 @@ func chooseWhole(orders map[string]*order) {
 	for _, key := range keys {
 		o := orders[key]
 		count := int(o.newest - min(o.checkpoint, o.newest))
-		if bytes := count * o.newestBytes; bytes <= left {
+		if o.isShort() {
+			o.whole = true
+		} else if bytes := count * o.newestBytes; bytes <= left {
 			o.whole = true
 			left -= bytes
 		}

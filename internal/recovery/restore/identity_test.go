@@ -245,7 +245,7 @@ func TestARetryAfterARestoreGetsItsOriginalOffset(t *testing.T) {
 
 // retryInQuietLanes leaves entries of many producers in some lanes, and then backups alone in the
 // bucket. It returns an error unless a restore from those keeps all producers.
-func retryInQuietLanes(t *testing.T, lanes, idleLanes int32, producers int) error {
+func retryInQuietLanes(t *testing.T, lanes, idleLanes int32, producers, emptyEntries int) error {
 	w := newWorld(t)
 	w.Create("idle", idleLanes*lane.Slots)
 	orders := w.Create("orders", lanes*lane.Slots)
@@ -256,6 +256,9 @@ func retryInQuietLanes(t *testing.T, lanes, idleLanes int32, producers int) erro
 		offer := lane.Offer{Block: block}
 		for producer := range producers {
 			offer.Batches = append(offer.Batches, lane.Batch{Producer: record.ProducerID(producer + 1), Count: 1, Fingerprint: 1})
+		}
+		for range emptyEntries {
+			w.commitEntries(id.Band().Opener(w.newest(id.Band()), 1, 1))
 		}
 		opener, state := id.Band().Opener(w.newest(id.Band()), 1, 1), lane.NewState(id)
 		state.Head = opener.Position
@@ -271,13 +274,19 @@ func retryInQuietLanes(t *testing.T, lanes, idleLanes int32, producers int) erro
 }
 
 func TestLanesWithoutEventsTakeNoRoomFromTheProducersOfOthersInABackup(t *testing.T) {
-	if err := retryInQuietLanes(t, 1, 1000, 5000); err != nil {
+	if err := retryInQuietLanes(t, 1, 1000, 5000, lane.QuietEntries); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestABackupHasTheProducersOfAnyNumberOfQuietLanes(t *testing.T) {
-	knownbug.Shows(t, retryInQuietLanes(t, 250, 1, 15000))
+	if err := retryInQuietLanes(t, 250, 1, 15000, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABackupHasTheProducersOfAnyNumberOfSlowLanes(t *testing.T) {
+	knownbug.Shows(t, retryInQuietLanes(t, 256, 1, 15000, lane.QuietEntries/lane.BandLanes))
 }
 
 // Every node has stopped, and no mark is newer than the copy.

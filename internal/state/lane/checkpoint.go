@@ -327,3 +327,6 @@ func readEntries(r *envelope.Reader) (entries []*Entry, err error) {
 	}
 	return entries, r.Close()
 }
+
+// QuietEntries is from how many entries on a band that has gone quiet gets a checkpoint.
+const QuietEntries = 64

@@ -27,7 +27,7 @@ const (
 	// A band that has been quiet for quietAfter is checkpointed from quietEntries on.
 	// It may never get to its period, and backups hold all entries since a checkpoint whole.
 	quietAfter   = 15 * time.Second
-	quietEntries = 64
+	quietEntries = lane.QuietEntries
 	// While a table is behind each checkpoint adds a spill, so those may use only this part of MaxBacklog.
 	quietBacklogPart = 32
 
