@@ -89,7 +89,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	if habits.MetadataMinAge > 0 {
 		c.confirmLeaders(r.who, topics)
 	}
-	routes := s.routes(r.who)
+	routes := s.steadyRoutes(c.working, r.who)
 	if err := c.makeRoomForLayouts(out, topics); err != nil {
 		return err
 	}

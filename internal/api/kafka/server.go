@@ -99,6 +99,7 @@ type ProducerIDs interface {
 // Router is the part of route.Router that a Server uses.
 type Router interface {
 	Current() *route.Table
+	Steady(context.Context) *route.Table
 	Self() route.Broker
 	Avoided() bool
 	Sync(context.Context) error
@@ -263,4 +264,12 @@ func (s *Server) routes(who *caller) *route.Table {
 		table = table.Others()
 	}
 	return table.InZone(who.zone)
+}
+
+// steadyRoutes is routes for Metadata, by which a producer changes brokers. It may wait a moment.
+func (s *Server) steadyRoutes(ctx context.Context, who *caller) *route.Table {
+	if s.contact.lost() {
+		return s.routes(who)
+	}
+	return s.cfg.Router.Steady(ctx).InZone(who.zone)
 }

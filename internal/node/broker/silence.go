@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/base/wake"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
@@ -39,6 +40,7 @@ func (p *parts) warnOfSilence(ctx context.Context) {
 	defer warning.Wait()
 	warning.Go(func() {
 		paceWarnings(ctx, silences, func() {
+			_ = backoff.Sleep(ctx, p.router.SteadyFor()) // or they would be shown it again
 			p.cfg.Logger.Info("a broker is silent or slow; telling clients to ask for metadata")
 			p.kafka.WarnClients()
 		})
