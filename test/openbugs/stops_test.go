@@ -22,10 +22,6 @@ func TestWithoutCompactorsATopicIsServedForThreeHours(t *testing.T) {
 	play(t, "core/topic-is-refused-long-before-three-hours")
 }
 
-func TestACatalogLeaderThatLosesLargePacketsGivesUpTheLead(t *testing.T) {
-	play(t, "core/catalog-leader-that-loses-large-packets-keeps-the-lead")
-}
-
 func TestLargeEventsKeepACompactorWithinItsMemory(t *testing.T) {
 	play(t, "guards/large_events.py")
 }

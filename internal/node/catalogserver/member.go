@@ -12,7 +12,7 @@
 // and stops at the first damage, since a restart takes a copy from the others.
 //
 // Members time each other, and one takes over from a leader that is much slower
-// than it would be itself (succession.go, probe.go).
+// than it would be itself (succession.go, probe.go). One that commits nothing gives up (abdicate.go).
 package catalogserver
 
 import (
@@ -186,6 +186,7 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 	})
 	background.Go(func() { fail(m.scrub(ctx, etcd)) })
 	background.Go(func() { m.replaceSlowLeaders(ctx, etcd) })
+	background.Go(func() { m.abdicateWhenStuck(ctx, etcd) })
 	err = m.maintain(ctx, etcd)
 	fail(err)
 	m.waiting.Store(new("stopping: " + err.Error()))
