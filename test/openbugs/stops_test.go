@@ -29,11 +29,3 @@ func TestLargeEventsKeepACompactorWithinItsMemory(t *testing.T) {
 func TestOverloadAndReplayKeepABrokerWithinItsMemory(t *testing.T) {
 	play(t, "guards/overload_replay.py")
 }
-
-func TestASequencerWithoutTheCatalogIsReplacedThoughTheCatalogIsSlow(t *testing.T) {
-	play(t, "core/slow-catalog")
-}
-
-func TestAZoneWritesThoughItsBrokerIsCutOffAndTheCatalogIsSlow(t *testing.T) {
-	play(t, "core/slow-knock")
-}

@@ -17,6 +17,7 @@ const (
 
 // A wait is a band's time without a commit. It outlasts the offers that time out meanwhile.
 type wait struct {
+	began time.Time // when the one before ended
 	// length is counted in ticks, which stand still while this process does.
 	length time.Duration
 	upload time.Duration // of the band's last segment, from its flush
@@ -34,6 +35,7 @@ func (w *wait) noteWelcome(broker int32) {
 }
 
 func (w *wait) end() {
+	w.began = time.Now()
 	w.length = 0
 	w.stalled = false
 }

@@ -100,7 +100,7 @@ func (s *sequencers) unlock() {
 
 func (s *sequencers) band(id lane.Band) *band {
 	if s.bands[id] == nil {
-		s.bands[id] = &band{id: id, next: sequence.Nobody, replace: sequence.Nobody}
+		s.bands[id] = &band{id: id, next: sequence.Nobody, replace: sequence.Nobody, wait: wait{began: time.Now()}}
 	}
 	return s.bands[id]
 }
@@ -190,7 +190,7 @@ func (s *sequencers) isServed(b *band) bool {
 func (s *sequencers) join(b *band, broker, replace int32) {
 	join := sequence.Join{Band: b.id, Writer: s.name, Replace: replace}
 	if broker == s.cfg.Broker && s.isOverdue(b) {
-		s.post(s.linkTo(broker), &sequence.Insist{Join: join, Waited: b.wait.length})
+		s.post(s.linkTo(broker), &sequence.Insist{Join: join, Waited: b.wait.length, Began: b.wait.began})
 	} else {
 		s.post(s.linkTo(broker), &join)
 	}

@@ -107,7 +107,7 @@ func (b *band) receive(from *session, request Request) {
 		b.join(from, request, false)
 		return
 	case *Insist:
-		b.takeover.noteWait(request.Waited)
+		b.takeover.noteWait(request)
 		b.join(from, &request.Join, true)
 		return
 	}

@@ -17,10 +17,13 @@ const (
 	knockPrefix = "knock/"
 	// knockAfterRaces is how many a broker loses, for a writer that insists, before it knocks.
 	knockAfterRaces = 3
-	// maxKnock bounds a knock, and the gap that is left for one.
-	maxKnock = time.Second
-	// knockEvery lets the band work between two gaps. The knock of a broker that dies is gone by then.
-	knockEvery = 3 * maxKnock
+	// A knock, and so its gap, ends with the takeover. Failing that it lasts for minKnock, or up to maxKnock on a slow catalog.
+	minKnock = time.Second
+	maxKnock = 5 * time.Second
+	// knockSpacing is the time from one knock to the next, in their lengths. It lets the band work between two gaps.
+	knockSpacing = 3
+	// knockTTL ends the knock of a broker that dies.
+	knockTTL = 2 * time.Second
 )
 
 // A gap is the part of a tenure that leaves one.
@@ -32,11 +35,11 @@ type gap struct {
 func (b *band) knockKey() string { return fmt.Sprintf("%s%08x", knockPrefix, uint32(b.id)) }
 
 func (b *band) knock(ctx context.Context) {
-	knocking, stop := context.WithTimeout(ctx, maxKnock)
+	knocking, stop := context.WithTimeout(ctx, b.takeover.knockLength())
 	b.stopKnocking = stop
 	b.s.tasks.Go(func() {
 		defer stop()
-		b.s.cfg.Cluster.Announce(knocking, b.knockKey(), nil, knockEvery-maxKnock)
+		b.s.cfg.Cluster.Announce(knocking, b.knockKey(), nil, knockTTL)
 	})
 }
 

@@ -131,6 +131,8 @@ type Insist struct {
 	Join
 	// Waited is how long the writer has had no commit. The higher the load, the later it insists.
 	Waited time.Duration
+	// Began is the same in all Insists of one wait.
+	Began time.Time
 }
 
 // Welcome says that the broker sequences the band, in a term whose opener is committed.

@@ -25,6 +25,8 @@ const (
 	noticesPerWait = 3
 	// maxNotice is for a catalog that stays slow, as under overload. Clients wait for longer.
 	maxNotice = 20 * time.Second
+	// noticeLooks bounds a notice in slow looks, so that a catalog which is only a little slow earns less than that.
+	noticeLooks = 2 * turnLooks
 
 	// slowLook is how long a look at the catalog may take before the catalog is suspected, and not the sequencer.
 	slowLook = 250 * time.Millisecond
@@ -57,6 +59,7 @@ type takeover struct {
 	notice        notice
 	lastInsisted  time.Time
 	waited        time.Duration // by the writer that insists
+	waitBegan     time.Time
 	truce         penalty
 	lastSlowLook  time.Time
 	lastKnock     time.Time
@@ -88,18 +91,20 @@ const (
 
 // A notice is a holder's last chance to serve a writer that insists. That writer may never have been sent to it.
 type notice struct {
-	holder int32
-	given  time.Time // zero if there is none
-	length time.Duration
-	races  int // how many openers have been tried against it since
+	holder  int32
+	given   time.Time // zero if there is none
+	length  time.Duration
+	races   int           // how many openers have been tried against it since
+	slowest time.Duration // of the looks since
 }
 
 // allowFor takes the time of a look. One that has waited out an outage adds little, but each slow one adds as much again.
 func (n *notice) allowFor(look time.Duration) {
+	n.slowest = max(n.slowest, look)
 	if look < slowLook {
 		n.length = max(n.length, turnLooks*look)
 	} else {
-		n.length = min(n.length+turnLooks*slowLook, maxNotice)
+		n.length = min(n.length+turnLooks*slowLook, noticeLooks*n.slowest, maxNotice)
 	}
 }
 
@@ -129,8 +134,9 @@ func holderAfter(e *lane.BandEntry) int32 {
 // join takes a Join or an Insist. The next tick acts on it.
 func (k *takeover) join(from *session, join *Join, insists bool) {
 	if insists {
-		if time.Since(k.lastInsisted) > joinLife {
-			k.notice = notice{} // it was for a wait that has ended
+		// Between a producer's tries the holder has nothing to serve, so its notice stands still.
+		if pause := time.Since(k.lastInsisted); pause > joinLife && !k.notice.given.IsZero() {
+			k.notice.given = k.notice.given.Add(min(pause, time.Since(k.notice.given)))
 		}
 		k.lastInsisted = time.Now()
 	}
@@ -138,8 +144,14 @@ func (k *takeover) join(from *session, join *Join, insists bool) {
 	k.joins = append(k.joins, waitingJoin{join, from, time.Now(), insists})
 }
 
-// noteWait takes the Waited of an Insist.
-func (k *takeover) noteWait(waited time.Duration) { k.waited = waited }
+// noteWait is for an Insist that is about to join.
+func (k *takeover) noteWait(insist *Insist) {
+	if !insist.Began.Equal(k.waitBegan) {
+		k.notice = notice{} // it was for a wait that has ended
+	}
+	k.waited = insist.Waited
+	k.waitBegan = insist.Began
+}
 
 // leave forgets a session's Join.
 func (k *takeover) leave(from *session) {
@@ -250,17 +262,18 @@ func (k *takeover) hasHadItsTurn(seen sighting) bool {
 		k.datedTerm = seen.newest.Term
 		k.termBegan = time.Now().Add(-max(seen.age, 0)) // so a wrong clock cannot prolong a turn
 	}
-	turn := max(minTruce, turnLooks*seen.took)
-	if time.Since(k.truce.until) < truceMemory {
-		turn = max(turn, k.truce.length)
-	}
-
 	if k.notice.given.IsZero() || k.notice.holder != holder {
 		// A long wait is a sign of load too, since even an overloaded catalog answers a look or two at once.
 		length := min(max(k.waited/noticesPerWait, minNotice), maxTruce)
 		k.notice = notice{holder: holder, given: time.Now(), length: length}
 	}
 	k.notice.allowFor(seen.took)
+
+	// One lucky look does not cut a turn short, and one that has waited out an outage prolongs it little.
+	turn := max(minTruce, turnLooks*seen.took, min(turnLooks*k.notice.slowest, minTenure))
+	if time.Since(k.truce.until) < truceMemory {
+		turn = max(turn, k.truce.length)
+	}
 	warned := slices.ContainsFunc(k.joins, naming(holder)) || time.Since(k.notice.given) >= k.notice.length
 	return warned && time.Since(k.termBegan) >= turn
 }
@@ -271,11 +284,16 @@ func (k *takeover) race() action {
 		return doOpen
 	}
 	k.notice.races++
-	if k.notice.races <= knockAfterRaces || time.Since(k.lastKnock) < knockEvery {
+	if k.notice.races <= knockAfterRaces || time.Since(k.lastKnock) < knockSpacing*k.knockLength() {
 		return doOpen
 	}
 	k.lastKnock = time.Now()
 	return doKnockAndOpen
+}
+
+// knockLength is enough for the holder to hear a knock, and for a look and an opener after that.
+func (k *takeover) knockLength() time.Duration {
+	return min(max(turnLooks*k.notice.slowest, minKnock), maxKnock)
 }
 
 // blamesCatalog gives the sequencer time to get going again, if the catalog has just been away.

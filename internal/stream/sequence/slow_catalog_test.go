@@ -1,0 +1,63 @@
+package sequence_test
+
+// Cuts beside a catalog that is slow for everybody.
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/stream/ingest/ingesttest"
+)
+
+// slowCatalog makes a call take 0.3 s on average.
+func (q *quartet) slowCatalog() {
+	for _, b := range q.brokers {
+		b.catalog.SetFaults(catalog.Faults{Latency: 300 * time.Millisecond})
+	}
+}
+
+func TestASequencerWithoutTheCatalogIsReplacedThoughTheCatalogIsSlow(t *testing.T) {
+	inQuartet(t, cutOf(0, 0), ingesttest.LosesAll, func(q *quartet) {
+		const pause = 2 * time.Second
+		q.slowCatalog()
+		q.cut()
+		sent := time.Now()
+		for q.brokers[1].produce(event(q.topic, 1, 2, q.next[1])).Err != nil {
+			if time.Since(sent) > clientTimeout {
+				q.t.Fatal("a producer that pauses between its tries gets nothing written")
+			}
+			time.Sleep(pause)
+		}
+	})
+}
+
+func TestABrokerThatIsCutOffGetsItsTurnsThoughTheCatalogIsSlow(t *testing.T) {
+	inQuartet(t, cutOf(1, 0)|cutOf(0, 1), ingesttest.LosesAll, func(q *quartet) {
+		q.slowCatalog()
+		// The holder is nearer to the catalog, so no race for the next position is won by luck.
+		q.brokers[1].catalog.SetHook(func(_ context.Context, _ catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
+			time.Sleep(300 * time.Millisecond)
+			return send()
+		})
+		ctx, stop := context.WithCancel(q.t.Context())
+		var busy sync.WaitGroup
+		defer busy.Wait()
+		defer stop()
+		busy.Go(func() {
+			for backoff.Sleep(ctx, 50*time.Millisecond) == nil {
+				busy.Go(func() { q.brokers[0].produce(event(q.topic, 0, record.NoProducer, 0)) })
+			}
+		})
+		time.Sleep(5 * time.Second)
+		q.cut()
+		for range 10 {
+			q.write(1)
+			time.Sleep(15 * time.Second)
+		}
+	})
+}

@@ -1,0 +1,11 @@
+# On a slow catalog, a broker that was cut off from its peers got no turn
+
+**Found by** independent testing of [knocking](knocking.md), with the catalog at 0.3 s. That broker's zone wrote nothing.
+
+**Cause.** A knock lasted a second. Its lease, its key, the holder's watch, a look and an opener are five trips to the catalog.
+
+**Fix.** A knock lasts for eight of the slowest looks, from 1 to 5 s. That alone left waits of over 20 s in 4 simulated runs of 30. So a holder's turn goes by the slowest look too, up to 4 s, and not only by the last.
+
+**Cost.** On a slow catalog, a knock that leads to no takeover holds up the band's other writers for longer: still a third of the time at most.
+
+**Test.** `TestABrokerThatIsCutOffGetsItsTurnsThoughTheCatalogIsSlow`, which failed three runs of five before.
