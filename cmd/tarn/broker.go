@@ -57,7 +57,7 @@ type brokerCmd struct {
 	SegmentCodec      string        `group:"Tuning" default:"minlz" enum:"minlz,none" help:"Compression of segments: minlz or none."`
 	ReplayMib         int           `group:"Tuning" default:"16" help:"MiB a second that a busy broker replays from table files. Each replay may always go 2.25 times as fast as its partitions are written. An idle broker has no limit, unless it shares its machine with a writer."`
 	Relay             bool          `group:"Tuning" default:"true" negatable:"" hidden:"" help:"Accepted, and does nothing."`
-	CheckpointEntries int           `group:"Tuning" default:"256" help:"Most commits to a band between two checkpoints, unless it has many producers."`
+	CheckpointEntries int           `group:"Tuning" default:"256" help:"Most commits between checkpoints, unless a band has many producers or lagging tables."`
 	MaxBacklog        int           `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
 	DelegateMib       int64         `group:"Tuning" placeholder:"N" help:"A union read delegates its tail to idle brokers in parts of about this many MiB, or more if the tail is long. Smaller parts are quicker, and cost more requests. Default: 12."`
 

@@ -18,10 +18,6 @@ func TestAnOldLibrdkafkaLogsInBySCRAM(t *testing.T) {
 	play(t, "secured/old-librdkafka-cannot-log-in-by-scram")
 }
 
-func TestWithoutCompactorsATopicIsServedForThreeHours(t *testing.T) {
-	play(t, "core/topic-is-refused-long-before-three-hours")
-}
-
 func TestLargeEventsKeepACompactorWithinItsMemory(t *testing.T) {
 	play(t, "guards/large_events.py")
 }

@@ -31,6 +31,12 @@ const (
 	// While a table is behind each checkpoint adds a spill, so those may use only this part of MaxBacklog.
 	quietBacklogPart = 32
 
+	// Beyond that part, spills must last: MaxBacklog is to be some hours, however fast entries come. So a
+	// checkpoint also waits for as long as its CheckpointEntries would take at one in backlogPace,
+	// unless the entries since the last take maxCheckpointBytes for each lane, and minBacklogBytes in all.
+	backlogPace     = 200 * time.Millisecond
+	minBacklogBytes = 2 << 20
+
 	checkpointTimeout = time.Minute
 	checkpointRest    = 2 * time.Second
 )
@@ -44,11 +50,12 @@ type checkpointer struct {
 	failures      catalog.Patience
 	remake        bool // a stored checkpoint is damaged, so one is due now
 
-	checkpointed lane.Position
-	earliness    int // of the next one, in 256ths of the period
-	stateBytes   int
-	spills       int // the most that a lane has
-	entryBytes   int // a moving average
+	checkpointed   lane.Position
+	checkpointedMs int64 // the time of that entry
+	earliness      int   // of the next one, in 256ths of the period
+	stateBytes     int
+	spills         int // the most that a lane has
+	entryBytes     int // a moving average
 }
 
 // A draft is a checkpoint in the making. Its images are of the tentative state, which is the only
@@ -67,6 +74,7 @@ func (t *tenure) noteCheckpoints(checkpoints *[lane.BandLanes]*lane.Checkpoint) 
 	for i, c := range checkpoints {
 		t.lanes[i].adopt(c)
 		t.checkpointed = max(t.checkpointed, c.Position)
+		t.checkpointedMs = max(t.checkpointedMs, c.TimeMs)
 		t.stateBytes += int(c.Hot.Range.Length)
 		t.spills = max(t.spills, len(c.Spills))
 		if len(c.Spills) >= t.s.cfg.MaxBacklog {
@@ -105,10 +113,20 @@ func (t *tenure) checkpointDue() bool {
 	}
 	written = max(written, 1)
 	bytes := min(max(t.stateBytes/4, written*minCheckpointBytes), written*maxCheckpointBytes)
-	// Many small entries must not have a large state written again and again.
 	entryBytes := max(t.entryBytes, 1)
+	if t.sparesBacklog() && entries*entryBytes < max(written*maxCheckpointBytes, minBacklogBytes) {
+		return false
+	}
+	// Many small entries must not have a large state written again and again.
 	period := min(bytes/entryBytes, max(t.s.cfg.CheckpointEntries, (t.stateBytes/4-minCheckpointBytes)/entryBytes))
 	return entries > 0 && entries >= period-period*t.earliness/256
+}
+
+// sparesBacklog reports whether a table is far behind, and it is too soon for another spill.
+func (t *tenure) sparesBacklog() bool {
+	cfg := &t.s.cfg
+	since := time.Duration(t.committed.TimeMs-t.checkpointedMs) * time.Millisecond
+	return t.spills > cfg.MaxBacklog/quietBacklogPart && since < time.Duration(cfg.CheckpointEntries)*backlogPace
 }
 
 // wantsImage reports whether a checkpoint needs all lanes in memory.

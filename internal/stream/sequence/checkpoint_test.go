@@ -3,10 +3,12 @@ package sequence_test
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
@@ -85,6 +87,31 @@ func TestQuietLanesCheckpointsTakeLittleOfTheBacklog(t *testing.T) {
 		id, _ := orders.Place(0)
 		if spills := len(must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Spills); spills > 5 {
 			t.Errorf("%d entries make %d spills", sequence, spills)
+		}
+	})
+}
+
+// MaxBacklog is a thirtieth of its default, which is to last for three hours.
+func TestABandWithSeveralBusyWritersIsRefusedNoSoonerThanAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writers, promised = 3, 3 * time.Hour / 30
+		r := newRig(t)
+		r.hint.Store(1)
+		for id := range int32(writers) {
+			r.start(1+id, sequence.Config{MaxBacklog: 8})
+		}
+		orders, began := r.brokers[0].create("orders", 1), time.Now()
+		var producers sync.WaitGroup
+		for _, b := range r.brokers {
+			producers.Go(func() {
+				for time.Since(began) < 2*promised && b.produce(event(orders, 0, record.NoProducer, 0)).Err == nil {
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		}
+		producers.Wait()
+		if lasted := time.Since(began); lasted < promised || lasted >= 2*promised {
+			t.Errorf("producers went on for %v, want a little over %v", lasted, promised)
 		}
 	})
 }

@@ -60,7 +60,7 @@ type Config struct {
 	// Damaged, if set, is told of a lane whose entries or stored producers are missing or wrong. It must not wait.
 	Damaged func(lane.ID)
 
-	// CheckpointEntries is the most entries between two checkpoints of a band, unless it has many producers.
+	// CheckpointEntries is the most entries between two checkpoints of a band, unless it has many producers, or a table far behind.
 	CheckpointEntries int
 	// MaxBacklog is how many checkpoints a table may be behind before its topic's producers are refused.
 	MaxBacklog int
