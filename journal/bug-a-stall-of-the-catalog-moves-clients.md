@@ -17,4 +17,5 @@
 
 **Still open.** A broker that starts during the stall knows no earlier table. And if some lease survives, the others' returns are still shown one by one. Both are from reading.
 
-**Tests.** `TestAStallOfTheCatalogSendsNoClientElsewhere`, and three beside it.
+**Tests.** `TestAStallOfTheCatalogSendsNoClientElsewhere`, and three beside it. The script that found it, given four brokers in two zones, saw five reorderings by the fourth pause before the fix, and none in sixteen pauses and 42,431 events after.
+In two of those pauses, on crowded cores, leaders still changed for a moment.

@@ -262,7 +262,7 @@ func (r *Router) observe(items []routingItem) {
 	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
 	latest.running = slices.Clone(next.members)
 	latest.noteLapse(r.news.Load(), r.cfg.Self, r.stopping())
-	latest.exodus = r.news.Load().exodus.next(old, r.news.Load().announced, latest.announced)
+	latest.exodus = r.news.Load().exodus.next(r.cfg.Self, old, r.news.Load().announced, latest.announced)
 	next.applyShares(r.shareOf)
 	latest.seniority = r.news.Load().seniority.next(r.cfg.Self, next.members, latest.announced, time.Now())
 	next.noteDrains(old, latest, r.drained)

@@ -37,14 +37,15 @@ type exodus struct {
 }
 
 // next returns the exodus once the announcements have changed from before to now. old is the view of before.
-func (e exodus) next(old *view, before, now map[Broker]catalog.Revision) exodus {
+func (e exodus) next(self Broker, old *view, before, now map[Broker]catalog.Revision) exodus {
 	if outlasting(before, now) < len(before) {
 		// A second stall may come before all are back from the first.
 		if time.Since(e.last) > exodusGap && !e.holds() {
 			e = exodus{from: old, announced: before, table: new(atomic.Pointer[Table])}
 		}
 		e.last = time.Now()
-		if e.emptied.IsZero() && outlasting(e.announced, now) == 0 {
+		// To a broker that was not listed itself, the others may simply have died.
+		if e.emptied.IsZero() && e.announced[self] != 0 && outlasting(e.announced, now) == 0 {
 			e.emptied = e.last
 		}
 	}
