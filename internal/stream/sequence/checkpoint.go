@@ -32,10 +32,12 @@ const (
 	quietBacklogPart = 32
 
 	// Beyond that part, spills must last: MaxBacklog is to be some hours, however fast entries come. So a
-	// checkpoint also waits for as long as its CheckpointEntries would take at one in backlogPace,
-	// unless the entries since the last take maxCheckpointBytes for each lane, and minBacklogBytes in all.
-	backlogPace     = 200 * time.Millisecond
+	// checkpoint also waits for backlogPace, unless the entries since the last
+	// take maxCheckpointBytes for each lane, and minBacklogBytes in all.
+	backlogPace     = 50 * time.Second
 	minBacklogBytes = 2 << 20
+
+	defaultCheckpointEntries = 256
 
 	checkpointTimeout = time.Minute
 	checkpointRest    = 2 * time.Second
@@ -126,7 +128,9 @@ func (t *tenure) checkpointDue() bool {
 func (t *tenure) sparesBacklog() bool {
 	cfg := &t.s.cfg
 	since := time.Duration(t.committed.TimeMs-t.checkpointedMs) * time.Millisecond
-	return t.spills > cfg.MaxBacklog/quietBacklogPart && since < time.Duration(cfg.CheckpointEntries)*backlogPace
+	// An operator who has asked for fewer entries wants a small catalog above all.
+	mayKeepMore := cfg.CheckpointEntries >= defaultCheckpointEntries
+	return mayKeepMore && t.spills > cfg.MaxBacklog/quietBacklogPart && since < backlogPace
 }
 
 // wantsImage reports whether a checkpoint needs all lanes in memory.

@@ -89,7 +89,7 @@ type Sequencer struct {
 	tasks      sync.WaitGroup
 	warnings   rate.Sometimes // an outage fails every band alike
 
-	horizon  atomic.Uint32 // as of the last commit that conflicted
+	horizon  atomic.Uint32 // Fence.OldestSegment, as of the last commit that conflicted
 	tenures  atomic.Int32
 	draining atomic.Bool
 
@@ -109,7 +109,7 @@ const (
 
 // New returns a Sequencer, which answers nobody until it is Run.
 func New(cfg Config) *Sequencer {
-	cfg.CheckpointEntries = cmp.Or(cfg.CheckpointEntries, 256)
+	cfg.CheckpointEntries = cmp.Or(cfg.CheckpointEntries, defaultCheckpointEntries)
 	cfg.MaxBacklog = cmp.Or(cfg.MaxBacklog, 240)
 	cfg.ProducerBytes = cmp.Or(cfg.ProducerBytes, 320<<20)
 	s := &Sequencer{
