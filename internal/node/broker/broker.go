@@ -69,7 +69,7 @@ func (b *Broker) Run(ctx context.Context) error {
 	defer stop(nil)
 	for _, run := range []func(context.Context){
 		p.topics.Run, p.users.Run, p.quotas.Run, p.fanout.Run, p.router.Run, p.reader.Run, p.sequencer.Run, p.peers.Run, p.writer.Run, p.groups.Run,
-		reporter.Run, p.monitor, p.health.Run, p.dismissClients, p.warnOfSilence, p.mendLanes,
+		reporter.Run, p.monitor, p.health.Run, p.dismissClients, p.warnOfSilence, p.mendLanes, p.member.KeepTime,
 	} {
 		workers.Go(func() { run(running) })
 	}

@@ -92,7 +92,9 @@ func (r roller) readAnchor(ctx context.Context, era cluster.Era) (_ claims.Ancho
 		return claims.Anchor{}, nil, err
 	}
 	// Too high a horizon would overlook claims, and too low a one would adopt some whose blocks are being deleted.
-	horizon := cmp.Or(cluster.DecodeCheckedHorizon(view.First(0)), cluster.DecodeFence(view.Ranges[1]).Horizon)
+	fence := cluster.DecodeFence(view.Ranges[1])
+	fence.Horizon = cmp.Or(cluster.DecodeCheckedHorizon(view.First(0)), fence.Horizon)
+	horizon := fence.OldestSegment()
 	newest, err := lastOfEachBand(ctx, r.cluster.Catalog(), 1, false)
 	if err != nil {
 		return claims.Anchor{}, nil, err

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -52,7 +51,9 @@ func TestRollingForwardWithoutCompactorsSkipsTheSegmentsThatImagesCover(t *testi
 			c.commit(c.claim())
 		}
 		must(0, c.node.Record(c.ctx))
-		time.Sleep(3 * time.Hour)
+		passing, stop := context.WithTimeout(c.ctx, 3*time.Hour)
+		defer stop()
+		c.node.member.KeepTime(passing) // as every broker does
 		must(0, c.node.Record(c.ctx))
 
 		var reads atomic.Int64
@@ -64,10 +65,8 @@ func TestRollingForwardWithoutCompactorsSkipsTheSegmentsThatImagesCover(t *testi
 			return do()
 		})
 		must(c.startOn(c.catalog, store))
-		var verdict error
 		if reads.Load() >= segments {
-			verdict = fmt.Errorf("a start makes %d reads of %d segments that are three hours old", reads.Load(), segments)
+			t.Errorf("a start makes %d reads of %d segments that are three hours old", reads.Load(), segments)
 		}
-		knownbug.Shows(t, verdict)
 	})
 }

@@ -88,14 +88,9 @@ func listSegments(ctx context.Context, store objstore.Store, horizon cluster.Gen
 	var listed [2][]objstore.Object
 	listings, ctx := errgroup.WithContext(ctx)
 	for i := range listed {
-		listings.Go(func() error {
-			for object, err := range store.List(ctx, segment.Folder) {
-				if err != nil {
-					return err
-				}
-				listed[i] = append(listed[i], object)
-			}
-			return nil
+		listings.Go(func() (err error) {
+			listed[i], err = listFrom(ctx, store, horizon)
+			return err
 		})
 	}
 	if err := listings.Wait(); err != nil {

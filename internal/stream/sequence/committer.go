@@ -119,6 +119,9 @@ func (c *committer) commit(ctx context.Context, steps []step) {
 		txn.Parts[i].Else.Limit = len(s.entries) + 1
 		oldest = min(oldest, s.oldest)
 	}
+	if oldest != cluster.NoObjects {
+		txn.If = append(txn.If, cluster.SegmentsAreFresh(oldest))
+	}
 
 	began := time.Now()
 	result, err := c.s.cfg.Cluster.CommitIn(ctx, steps[0].era, oldest, txn)
@@ -156,7 +159,7 @@ func (c *committer) learnWhy(ctx context.Context) {
 	reads.Go(func() { _ = cfg.Cluster.Sync(ctx) })
 	if fence, err := cfg.Cluster.Fence(ctx); err == nil {
 		c.mu.Lock()
-		c.s.horizon.Store(max(c.s.horizon.Load(), uint32(fence.Horizon)))
+		c.s.horizon.Store(max(c.s.horizon.Load(), uint32(fence.OldestSegment())))
 		c.mu.Unlock()
 	}
 	reads.Wait()

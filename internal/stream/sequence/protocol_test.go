@@ -472,6 +472,23 @@ func TestASweptSegmentIsRefusedAndTheOthersGoOn(t *testing.T) {
 	})
 }
 
+// Rolling forward would not read it.
+func TestAnOldSegmentIsRefusedThoughTheHorizonStandsStill(t *testing.T) {
+	play(t, func(t *testing.T, a, b *puppet) {
+		old, claim := b.offer(batch(7, 0))
+		fence := must(a.own.cluster.Fence(t.Context()))
+		for named := fence.Generation; fence.OldestSegment() <= named; {
+			fence = must(a.own.cluster.Advance(t.Context(), fence, 0))
+		}
+		report := b.put(old, claim)
+		b.send(report)
+		b.wantNoResult()
+		b.join(a.own, sequence.Nobody)
+		b.resend(old, report)
+		b.wantRefusal(sequence.ErrSwept)
+	})
+}
+
 func TestEventsOfADeletedTopicAreNotConfirmed(t *testing.T) {
 	for name, partitions := range map[string]int32{"beside another": 1, "in a band that dies": 2 * lane.BandLanes * lane.Slots} {
 		t.Run(name, func(t *testing.T) {
