@@ -72,6 +72,7 @@ func (b *band) look(ctx context.Context, dated lane.Position, inspect bool) (see
 		return sighting{}, err
 	}
 	seen.took = time.Since(began)
+	seen.commit = b.s.committer.usual()
 	if view.First(0).Revision == 0 {
 		return seen, nil
 	}

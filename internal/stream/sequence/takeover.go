@@ -121,6 +121,7 @@ type sighting struct {
 	newest *lane.BandEntry // nil if the band has no entry
 	age    time.Duration   // of its term, by the time of day, unless that is the datedTerm
 	took   time.Duration
+	commit time.Duration // how long this broker's own have lately taken
 }
 
 // holderAfter returns the broker whose term is open after an entry, which may be nil.
@@ -270,7 +271,7 @@ func (k *takeover) hasHadItsTurn(seen sighting) bool {
 	k.notice.allowFor(seen.took)
 
 	// One lucky look does not cut a turn short, and one that has waited out an outage prolongs it little.
-	turn := max(minTruce, turnLooks*seen.took, min(turnLooks*k.notice.slowest, minTenure))
+	turn := max(minTruce, turnLooks*seen.took, min(turnLooks*max(k.notice.slowest, 2*seen.commit), minTenure))
 	if time.Since(k.truce.until) < truceMemory {
 		turn = max(turn, k.truce.length)
 	}
