@@ -6,8 +6,8 @@
 
 **Cause.** A layout lists at most 64 such schemas, and the command took that for all.
 
-**Fix.** While any topic's list is full, for values or keys, the command removes nothing and names that topic.
+**Fix.** While any topic's list is full, for values or keys, the command removes nothing and names that topic. So it does while a topic has `table.columns=none`, whose table lists nothing.
 
-**Test.** `TestNoSchemaIsFreedWhileATableMayNameMoreThanItLists`.
+**Test.** `TestNoSchemaIsFreedWhileATableMayNameMoreThanItLists` and `TestNoSchemaIsFreedWhileATableListsNone`.
 
 **Cost.** One such topic bars the command until it is deleted. Reading its events would be exact, and was not built.

@@ -101,12 +101,11 @@ func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix st
 	if err != nil {
 		return nil, schema.Purge{}, err
 	}
+	if err := checkAllListed(topics.Current(), tables); err != nil {
+		return nil, schema.Purge{}, fmt.Errorf("%w, so no schema is known to be unused; delete that topic first, or raise the limit on schemas", err)
+	}
 	var inTable []shred.SchemaName
-	for id, table := range tables {
-		if t := topics.Current().ByID(id); t != nil && !schema.ListsAllNamed(table.Layout) {
-			return nil, schema.Purge{}, fmt.Errorf("the events of topic %s name more schemas of other topics than its table lists, "+
-				"so none is known to be unused; delete that topic first, or raise the limit on schemas", t.Name)
-		}
+	for _, table := range tables {
 		for _, plan := range table.Layout.Plans {
 			inTable = append(inTable, shred.SchemaName{ID: plan.SchemaID})
 		}
@@ -119,6 +118,19 @@ func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix st
 	}
 	purge, err := schemas.PlanPurge(ctx, schema.Selection{User: user, SubjectPrefix: subjectPrefix, InTable: inTable})
 	return schemas, purge, err
+}
+
+// checkAllListed fails if some topic's events may name a schema that its table does not list.
+func checkAllListed(topics *topic.Set, tables map[topic.ID]*index.Table) error {
+	for _, t := range topics.All() {
+		if t.Config.TableColumns() == topic.ColumnsNone {
+			return fmt.Errorf("topic %s has %s=%s, and its events may name any schema", t.Name, topic.TableColumns, topic.ColumnsNone)
+		}
+		if table := tables[t.ID]; table != nil && !schema.ListsAllNamed(table.Layout) {
+			return fmt.Errorf("the events of topic %s name more schemas of other topics than its table lists", t.Name)
+		}
+	}
+	return nil
 }
 
 // PlanGroups returns the groups without members that are a user's and begin with a prefix. Either may be empty.

@@ -2,11 +2,13 @@ package usage
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 )
 
@@ -56,5 +58,14 @@ func TestNoSchemaIsFreedWhileATableMayNameMoreThanItLists(t *testing.T) {
 		if _, purge, err := PlanSchemas(t.Context(), w.Cluster, "", "orders-", w.Logger); err == nil {
 			t.Errorf("schemas %v would be removed", purge.Schemas)
 		}
+	}
+}
+
+func TestNoSchemaIsFreedWhileATableListsNone(t *testing.T) {
+	w := tabletest.New(t, time.Minute)
+	_, err := w.Topics.Create(t.Context(), topic.Spec{Name: "raw", Partitions: 1, Config: topic.Config{topic.TableColumns: topic.ColumnsNone}})
+	w.Must(err)
+	if _, _, err := PlanSchemas(t.Context(), w.Cluster, "", "orders-", w.Logger); err == nil || !strings.Contains(err.Error(), "topic raw") {
+		t.Errorf("got %v", err)
 	}
 }
