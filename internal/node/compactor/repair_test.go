@@ -3,14 +3,17 @@ package compactor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/merge"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -74,6 +77,44 @@ func TestATableGoesOnAfterItsIndexIsLost(t *testing.T) {
 		s.must(s.store.Delete(s.t.Context(), root.Objects()...))
 		s.must(s.goesOn(wide, root))
 	})
+}
+
+func TestARebuiltIndexNeitherTakesNorGivesAColumnsName(t *testing.T) {
+	for name, lateColumns := range map[string]bool{"caught up": false, "behind": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				s.valueOf = func(_ *topic.Topic, _ int32, offset record.Offset) []byte {
+					return fmt.Appendf(nil, `{"fare":%d}`, offset)
+				}
+				wide := s.create("wide", 700, withoutInference)
+				first := s.start("x", func(c *Config) { c.BackfillBytesPerS = merge.Off })
+				if lateColumns {
+					s.flow(10*time.Second, wide)
+					s.caughtUp(time.Minute, wide)
+				}
+				s.startInference(wide)
+				for len(s.table(wide).Layout.Typed) == 0 || len(s.table(wide).Root.Objects()) == 0 {
+					s.flow(10*time.Second, wide)
+					s.caughtUp(time.Minute, wide)
+				}
+				first.stop()
+				before := s.table(wide).Root
+				if (before.Iceberg.Backfill.Rows > 0) != lateColumns {
+					s.t.Fatalf("%d rows are behind", before.Iceberg.Backfill.Rows)
+				}
+
+				s.must(s.store.Delete(s.t.Context(), before.Head()))
+				_, err := repair.Run(s.t.Context(), repair.Config{Catalog: s.catalog, Store: s.store, Bucket: "tarn"})
+				s.must(err)
+				table := s.table(wide)
+				backfill, err := index.NewReader(s.store, 1<<20).Backfill(s.t.Context(), table.Root, table.Layout)
+				s.must(err)
+				if got := table.Root.Iceberg.Schema(table.Layout, backfill); got.ID != before.Iceberg.SchemaID {
+					s.t.Errorf("schema %d has become %d, which withholds %v", before.Iceberg.SchemaID, got.ID, got.Withheld)
+				}
+			})
+		})
+	}
 }
 
 func TestATableGoesOnAfterItsIndexAndItsSnapshotAreLostTogether(t *testing.T) {

@@ -385,6 +385,11 @@ func (t *tableLook) describeCandidates(ctx context.Context) (files []*index.Node
 
 	files, err = t.describe(ctx, slices.Sorted(maps.Keys(objects)))
 	files = slices.DeleteFunc(files, func(n *index.Node) bool { return t.listed[n.Object] == nil && t.passesFork(forks, n.Object, n.Runs) })
+	for _, n := range files {
+		if t.listed[n.Object] != nil {
+			n.Typing = t.table.LeastTyping()
+		}
+	}
 	return files, t.allRead && len(files) == wanted, err
 }
 

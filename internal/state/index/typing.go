@@ -52,6 +52,22 @@ func TypingOf(info *tablefile.Info) Typing {
 	return t
 }
 
+// LeastTyping returns a Typing that every file of t's snapshot has reached, for one whose own is lost.
+// The root tells how far the rows had caught up, but only with the layout of its last commit.
+func (t *Table) LeastTyping() Typing {
+	layout, state := t.Layout, t.Root.Iceberg
+	if !layout.Backfills() || state.LayoutVersion() != layout.Version {
+		return Typing{}
+	}
+	if behind := state.Backfill; behind.Rows > 0 {
+		return Typing{Oldest: behind.Settled, Newest: behind.Settled, Columns: behind.Complete}
+	}
+	return Typing{
+		Oldest: layout.Version, Newest: layout.Version, Columns: column.LastID(layout.Columns()),
+		OldestRefill: layout.Refilled(), NewestRefill: layout.Refilled(),
+	}
+}
+
 // sumTyping returns the Typing of some nodes' rows together.
 func sumTyping(nodes []*Node) (sum Typing) {
 	first, firstWithRows := true, true
