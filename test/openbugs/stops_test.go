@@ -17,11 +17,3 @@ func TestKafkaStreamsKeepsToTheZoneInItsClientID(t *testing.T) {
 func TestAnOldLibrdkafkaLogsInBySCRAM(t *testing.T) {
 	play(t, "secured/old-librdkafka-cannot-log-in-by-scram")
 }
-
-func TestLargeEventsKeepACompactorWithinItsMemory(t *testing.T) {
-	play(t, "guards/large_events.py")
-}
-
-func TestOverloadAndReplayKeepABrokerWithinItsMemory(t *testing.T) {
-	play(t, "guards/overload_replay.py")
-}

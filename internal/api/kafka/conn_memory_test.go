@@ -95,3 +95,11 @@ func liveBytes() int {
 	runtime.ReadMemStats(&stats)
 	return int(stats.HeapAlloc)
 }
+
+func TestASmallBrokerTakesNoRequestThatItCannotHold(t *testing.T) {
+	f := newFixture(t, func(cfg *Config) { cfg.Limits.ProduceBytes = 1000 })
+	c := f.dial()
+	expect(t, "one that fits", produced(ask[kmsg.Response](c, f.produce(batchOf(string(make([]byte, 800))))))[0].ErrorCode, 0)
+	c.send(f.produce(batchOf(string(make([]byte, 1000)))))
+	c.expectClosed()
+}

@@ -55,7 +55,7 @@ func (c *conn) awaitRequest() (*request, int, error) {
 	if size < minRequestBytes {
 		return nil, 0, fmt.Errorf("%w: a frame of %d bytes", dropMalformed, size)
 	}
-	if size > maxProduceBytes {
+	if size > c.server.cfg.Limits.ProduceBytes {
 		return nil, 0, fmt.Errorf("%w: a frame of %d bytes", dropOversized, size)
 	}
 	if head, err = c.peek(sizeBytes + 4); err != nil {

@@ -128,6 +128,8 @@ type Limits struct {
 	// out: 1 GiB. Half is for Produce as sent, three eighths are for what that
 	// decompresses to, and one eighth is for the rest.
 	RequestBytes int
+	// ProduceBytes, if set, lowers the limit on one Produce. The write path holds a request twice, and parts of it more often.
+	ProduceBytes int
 	// ResponseBytes is for replies to Fetch and Metadata, until the socket has taken them: 512 MiB.
 	ResponseBytes int
 	// ConnectionBytes is for the connections themselves, and all else that they keep: 1 GiB.
@@ -176,6 +178,7 @@ type Server struct {
 func NewServer(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Intake = cmp.Or(cfg.Intake, intake.New(nil, nil))
+	cfg.Limits.ProduceBytes = min(cmp.Or(cfg.Limits.ProduceBytes, maxProduceBytes), maxProduceBytes)
 	eighth := cmp.Or(cfg.Limits.RequestBytes, 1<<30) / 8
 	replies := cmp.Or(cfg.Limits.ResponseBytes, 512<<20)
 	connections := cmp.Or(cfg.Limits.Connections, 10_000)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/minio/minlz"
 
+	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 )
 
@@ -187,6 +188,9 @@ func decode(stored, scratch []byte, own bool) (*Block, error) {
 	packed := r.Take(r.Len())
 	if err := r.Close(); err != nil {
 		return nil, err
+	}
+	if codec == Plain && own || codec != Plain && cap(scratch) < size {
+		defer headroom.Expect(int64(size)).Done()
 	}
 	if b.Data, err = unpack(packed, size, codec, scratch); err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/format"
 
+	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -105,6 +106,7 @@ func (d *decoder) release() {
 
 // readColumns fills b from the open page group.
 func (d *decoder) readColumns(f *Footer, group int, b *batch) error {
+	defer headroom.Expect(f.Groups[group].memory).Done()
 	for i := range b.vectors {
 		indexes, err := d.readColumn(f, group, &b.vectors[i])
 		if err != nil {

@@ -52,11 +52,16 @@ func summarize(entries, values int, distinct *column.Vector) summary {
 	case s.values == 0 || !bounded(leaf):
 	case leaf.HoldsBytes:
 		low, high := extremes(distinct)
-		s.lowBytes, s.highBytes = bytes.Clone(low), bytes.Clone(high)
+		s.lowBytes, s.highBytes = keptBound(low), keptBound(high)
 	default:
 		s.low, s.high = slices.Min(distinct.Numbers), slices.Max(distinct.Numbers)
 	}
 	return s
+}
+
+// keptBound copies as much of a bound as any statistic needs, and enough to tell that it is too long for Parquet's.
+func keptBound(bound []byte) []byte {
+	return bytes.Clone(bound[:min(len(bound), maxParquetBoundBytes+1)])
 }
 
 // extremes settles nearly every comparison by the first eight bytes.

@@ -186,7 +186,7 @@ func (p *parts) addWritePath() {
 	p.writer = ingest.New(ingest.Config{
 		Broker: cfg.Self.ID, Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics,
 		Sequencers: p.peers, Hint: hint, Tail: p.reader, Stream: p.reader, Intake: p.intake, AwaitTranscript: p.recorder.AwaitSeen,
-		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
+		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec, EncodingBytes: cfg.share(1),
 		Writers: func() int { return p.router.Current().Writers() },
 		Now:     cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
@@ -202,7 +202,7 @@ func (p *parts) addKafka() {
 		TranscriptOwes:       p.recorder.Owes,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,
 		Deleter: expire.NewQueue(expire.Deleter{Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Index: index.NewReader(cfg.Store, deleterCacheBytes)}),
-		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1), ConnectionBytes: cfg.share(2)},
+		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ProduceBytes: cfg.MemoryBytes / 5, ResponseBytes: cfg.share(1), ConnectionBytes: cfg.share(2)},
 		Logger:  cfg.Logger, Registerer: cfg.Registerer,
 	}
 	if cfg.Security != nil {

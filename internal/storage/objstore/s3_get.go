@@ -9,6 +9,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/base/headroom"
 )
 
 // A large read is made of parts, so that a hedge or a retry repeats only one of
@@ -61,7 +63,7 @@ func (s *S3) get(ctx context.Context, name string, r Range) ([]byte, error) {
 		return first.data, nil
 	}
 
-	data := make([]byte, r.Length)
+	data := headroom.Bytes(r.Length)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxPartsInFlight)
 	for at := int64(copy(data, first.data)); at < r.Length; at += partBytes {
@@ -101,7 +103,7 @@ func (s *S3) getPart(ctx context.Context, name string, r Range, expected int64) 
 		if err != nil || from != r.Offset || to+1 != min(r.Offset+r.Length, size) || to+1 < from {
 			return part{}, fmt.Errorf("asked for %s, and got %d bytes of range %q", header, length, aws.ToString(out.ContentRange))
 		}
-		data := make([]byte, to+1-from)
+		data := headroom.Bytes(to + 1 - from)
 		if _, err := io.ReadFull(out.Body, data); err != nil {
 			return part{}, fmt.Errorf("reading the body: %w", err)
 		}

@@ -2,12 +2,15 @@ package ingest
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"hash/crc32"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -33,12 +36,29 @@ type encoding struct {
 	blocks   [][]byte // they lie on the benches until release
 	readBack []*segment.Block
 	benches  []*bench
+	free     func() // gives back its part of EncodingBytes
+}
+
+// encodingCopies is how often an encoding holds its events: built, compressed, read back and joined.
+const encodingCopies = 4
+
+// newEncoding waits for its memory. After a stall of the store, all that was held is flushed at once.
+// Those that it waits for need only a core. A segment that needs more than there is goes alone.
+func (w *Writer) newEncoding(u *upload) *encoding {
+	needed := int64(u.bytes) * encodingCopies
+	claimed := min(needed, int64(w.cfg.EncodingBytes))
+	_ = w.encoding.Acquire(context.Background(), claimed) // it fails only by its context
+	promise := headroom.Expect(needed)
+	return &encoding{blocks: make([][]byte, len(u.blocks)), readBack: make([]*segment.Block, len(u.blocks)), free: func() {
+		promise.Done()
+		w.encoding.Release(claimed)
+	}}
 }
 
 // encode builds, compresses and reads back each of u's blocks, and tells it where it is.
 // The check comes before any claim, since a restore takes a claimed block as it finds it.
 func (w *Writer) encode(u *upload) (*encoding, error) {
-	e := &encoding{blocks: make([][]byte, len(u.blocks)), readBack: make([]*segment.Block, len(u.blocks))}
+	e := w.newEncoding(u)
 	encoders := min(1+u.bytes/bytesPerEncoder, maxEncoders, len(u.blocks), runtime.GOMAXPROCS(0))
 	for range encoders {
 		e.benches = append(e.benches, benches.Get().(*bench))
@@ -97,6 +117,7 @@ func (e *encoding) release() {
 	for _, b := range e.benches {
 		benches.Put(b)
 	}
+	e.free()
 }
 
 // build sorts the batches by slot, and joins each slot's records into the very
@@ -104,9 +125,12 @@ func (e *encoding) release() {
 func (k *block) build(dst []byte) *segment.Block {
 	// A counting sort, which keeps each slot's batches in their order.
 	var ends [lane.Slots]int
+	size := 0
 	for _, b := range k.batches {
 		ends[b.slot]++
+		size += record.HeaderBytes + b.BuiltBytes()
 	}
+	dst = slices.Grow(dst, size) // growing batch by batch would leave four times as much garbage
 	for slot, at := 0, 0; slot < lane.Slots; slot++ {
 		count := ends[slot]
 		ends[slot] = at

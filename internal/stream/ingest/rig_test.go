@@ -75,7 +75,9 @@ func (r *rig) start(seed uint64, edit func(*settings)) *broker {
 		edit(&c)
 	}
 	b.reader = read.New(c.reading)
-	c.Tail = b.reader
+	if c.Tail == nil {
+		c.Tail = b.reader
+	}
 	if c.Stream == nil {
 		c.Stream = b.reader
 	}

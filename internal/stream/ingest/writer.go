@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/segment"
@@ -67,6 +68,8 @@ type Config struct {
 	PutsPerGiB                int
 	SegmentBytes              int // uncompressed
 	Codec                     segment.Codec
+	// EncodingBytes is for the copies that are made of segments while they are encoded: 160 MiB.
+	EncodingBytes int
 	// Timeout is how long a batch may wait for the store and the catalog.
 	Timeout time.Duration
 }
@@ -89,6 +92,7 @@ type Writer struct {
 	metrics       *metrics
 	bucket        Bucket
 	sequencers    *sequencers
+	encoding      *semaphore.Weighted         // of EncodingBytes
 	traces        *fair.Slots                 // bounds the old retries that are looked for at once
 	secret        atomic.Pointer[lane.Secret] // nil until a batch has had an author
 	secretChecked atomic.Pointer[time.Time]   // set before secret
@@ -133,6 +137,7 @@ func New(cfg Config) *Writer {
 		cfg.Writers = func() int { return 1 }
 	}
 	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, 6<<20)
+	cfg.EncodingBytes = cmp.Or(cfg.EncodingBytes, 160<<20)
 	cfg.Timeout = cmp.Or(cfg.Timeout, 8*time.Second)
 	if cfg.Hint == nil {
 		cfg.Hint = func(lane.Band) int32 { return cfg.Broker }
@@ -150,6 +155,7 @@ func New(cfg Config) *Writer {
 		window:  objstore.NewWindow(minUploads, maxUploads, cfg.Timeout/2),
 		lanes:   map[lane.ID]*laneWriter{},
 	}
+	w.encoding = semaphore.NewWeighted(int64(cfg.EncodingBytes))
 	w.sequencers = newSequencers(&w.cfg, w.metrics)
 	w.reportQueues()
 	return w

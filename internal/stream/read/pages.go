@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -174,7 +175,7 @@ func (l *pageLoader) add(load *pageLoad, f *file, group int) {
 func (l *pageLoader) fetch(ctx context.Context, f *file, load *pageLoad) {
 	var parts []objstore.Part
 	for i, held := range load.groups {
-		held.data = make([]byte, held.bytes)
+		held.data = headroom.Bytes(held.bytes)
 		parts = objstore.Parts(parts, held.data, f.footer.Groups[i].Ranges())
 	}
 	err := l.gatherer.Gather(ctx, f.object, parts, load.spareBytes)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -130,5 +131,28 @@ func TestPageGroupsAreFetchedForLittleMoreThanTheirBytes(t *testing.T) {
 		}
 		s.failing.Store(false)
 		s.read(t, l, 1) // its neighbour's failure is not its own
+	})
+}
+
+func TestDecodersAreBoundedByMemoryHoweverManyCoresThereAre(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(48))
+	s := newPagedStore(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		const fitting = 2
+		p := &piece{file: s.file}
+		r := New(Config{Store: s, ReplayBytes: 2 * fitting * decodingCopies * p.unitBytes()})
+		defer r.cancel()
+		var decoding atomic.Int32
+		for range 24 {
+			go func() {
+				if _, err := r.beginDecoding(p); err == nil {
+					decoding.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		if got := decoding.Load(); got != fitting {
+			t.Errorf("%d page groups are decoded at once, in the memory for %d", got, fitting)
+		}
 	})
 }

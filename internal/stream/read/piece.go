@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -107,8 +109,11 @@ func (r *Reader) load(ctx context.Context, p *piece) (*content, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.decoding <- struct{}{}
-	defer func() { <-r.decoding }()
+	done, err := r.beginDecoding(p)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	c := &content{runs: make(map[int32][]byte, len(group.Runs))}
 	runs := group.Runs
 	var builder record.Builder
@@ -136,6 +141,26 @@ func (r *Reader) load(ctx context.Context, p *piece) (*content, error) {
 	}
 	return c, nil
 }
+
+// decodingCopies is how often a decoder holds a page group, beside the batches that it makes: as pages, and as columns.
+const decodingCopies = 3
+
+// beginDecoding waits for a decoder's memory. Each takes at least its thread's part, so
+// page groups leave half the threads to live traffic. One that needs more than all runs alone.
+func (r *Reader) beginDecoding(p *piece) (done func(), _ error) {
+	all, threads := r.decodingBytes(), int64(max(runtime.GOMAXPROCS(0)/2, 1))
+	bytes := min(max(int64(p.unitBytes())*decodingCopies, all/threads), all)
+	if err := r.decoding.Acquire(r.ctx, bytes); err != nil {
+		return nil, err
+	}
+	promise := headroom.Expect(int64(p.unitBytes()))
+	return func() {
+		promise.Done()
+		r.decoding.Release(bytes)
+	}, nil
+}
+
+func (r *Reader) decodingBytes() int64 { return int64(r.replay.budget / 2) }
 
 const (
 	// joinTime is how long a block waits for others of its segment.

@@ -25,7 +25,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,7 +83,7 @@ type Reader struct {
 	archive      *archive
 	plans        *planner
 	pace         *pace
-	decoding     chan struct{}       // page groups leave half the threads to live traffic
+	decoding     *semaphore.Weighted // see beginDecoding
 	searchers    *semaphore.Weighted // see runSearches
 
 	// loaded is raised whenever a load or a plan has ended.
@@ -134,7 +133,7 @@ func New(cfg Config) *Reader {
 	r.plans = newPlanner(r)
 	r.pace = &pace{allowance: float64(cmp.Or(cfg.ReplayBytesPerSecond, 16<<20)), wake: r.loaded.raise}
 	r.searchers = semaphore.NewWeighted(int64(r.replay.budget / searcherBytes))
-	r.decoding = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	r.decoding = semaphore.NewWeighted(r.decodingBytes())
 	return r
 }
 

@@ -192,6 +192,12 @@ func (b batch) memory() int64 {
 func (b batch) groupMemory() int64 {
 	// A page group of text is there as columns, as pages, compressed, and again as each is read back.
 	const maxGroupBytes = 48 << 20
+	// But an event is never cut, and one can fill its block. It may be a left-over too, and buffers grow by copying.
+	const ordinaryBlockBytes, eventCopies = 3 << 20, 12
+	largest := 0
+	for _, p := range b {
+		largest = max(largest, p.entry.BlockBytes)
+	}
 	_, plain := b.sizes()
-	return min(4*plain, maxGroupBytes)
+	return max(min(4*plain, maxGroupBytes), int64(largest-ordinaryBlockBytes)*eventCopies)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -118,7 +119,7 @@ func (e *Encoder) encodeBlocks(ctx context.Context, b batch, fetched map[segment
 		lastLane[p.job] = p.share.Lane
 	}
 	for _, inLane := range b.lanes() {
-		blocks.begin(inLane, &e.headroom)
+		blocks.begin(inLane)
 		for _, pieces := range inLane.shares() {
 			job := pieces[0].job
 			if open[job] == nil {
@@ -265,13 +266,11 @@ type laneBlocks struct {
 	careful bool // check each batch before it is used
 }
 
-func (l *laneBlocks) begin(inLane batch, room *headroom) {
+func (l *laneBlocks) begin(inLane batch) {
 	_, plain := inLane.sizes()
 	if int64(cap(*l.arena)) < plain {
 		l.free, l.decoded, *l.arena = nil, nil, nil // so that the old one can be collected first
-		done := room.expect(plain)
-		*l.arena = make([]byte, plain+plain/arenaSlack)
-		done()
+		*l.arena = headroom.Bytes(plain + plain/arenaSlack)
 	}
 	l.free = (*l.arena)[:plain]
 	l.decoded = map[segment.Ref]*segment.Block{}

@@ -43,7 +43,6 @@ type Encoder struct {
 	swollen     *semaphore.Weighted
 	writers     writerPool
 	arenas      sync.Pool // of *[]byte
-	headroom    headroom
 	rows        *prometheus.CounterVec
 	extraRows   prometheus.Counter
 }

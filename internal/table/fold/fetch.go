@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tarnhq/tarn/internal/base/headroom"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -61,7 +62,7 @@ var errStoreFailed = errors.New("the store did not serve it")
 // fetch reads b's blocks. Each succeeds or fails with its own request.
 func (e *Encoder) fetch(ctx context.Context, b batch) map[segment.Ref]fetched {
 	stored, _ := b.sizes()
-	defer e.headroom.expect(stored)()
+	headroom.Expect(stored).Done() // each reply is announced again as it comes
 	gets := planGets(b)
 	results := make([][]copies.Block, len(gets))
 	turns := make(chan struct{}, maxBatchGets)

@@ -25,10 +25,22 @@ func liveBytes() int64 {
 
 // The buffers that a batch leaves for the next are no more than it held at once.
 func TestABatchOfLongTextsReservesWhatItsBuffersTake(t *testing.T) {
-	const events = 160
+	// Its events are small, so it must fit without what a large block adds.
+	if held, _ := foldTexts(t, 160, 100_000); held > 65<<20 {
+		t.Errorf("it held %d MiB, and a batch of ordinary blocks reserves 65", held>>20)
+	}
+}
+
+func TestLargeEventsKeepACompactorWithinItsMemory(t *testing.T) {
+	if held, reserved := foldTexts(t, 1, 30<<20); held > reserved {
+		t.Errorf("it held %d MiB, and reserved %d", held>>20, reserved>>20)
+	}
+}
+
+func foldTexts(t *testing.T, events int64, textBytes int) (held, reserved int64) {
 	b := record.NewBuilder(nil, 0)
 	for i := range events {
-		b.Add(&record.Record{Value: fmt.Appendf([]byte{0, 0, 0, 0, 1}, `{"text":"%d%s"}`, i, strings.Repeat("x", 100_000))})
+		b.Add(&record.Record{Value: fmt.Appendf([]byte{0, 0, 0, 0, 1}, `{"text":"%d%s"}`, i, strings.Repeat("x", textBytes))})
 	}
 	block := segment.Block{Data: b.Finish()}
 	block.Ends = []int{len(block.Data)}
@@ -37,7 +49,7 @@ func TestABatchOfLongTextsReservesWhatItsBuffersTake(t *testing.T) {
 		t.Fatal(err)
 	}
 	entry := &lane.Entry{Position: 1, Block: segment.Ref{Segment: "segment", Length: int64(len(data))}, BlockBytes: len(block.Data)}
-	entry.Runs[0].End = events
+	entry.Runs[0].End = record.Offset(events)
 	layout, err := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"type":"object","properties":{"text":{"type":"string"}}}`}})
 	if err != nil {
 		t.Fatal(err)
@@ -52,8 +64,6 @@ func TestABatchOfLongTextsReservesWhatItsBuffersTake(t *testing.T) {
 	if f, err := encoder.file(t.Context(), batch); err != nil || f.Info.Counts.Typed != events {
 		t.Fatalf("%+v, %v", f.Info.Counts, err)
 	}
-	if held := liveBytes() - before; held > batch.memory() {
-		t.Errorf("it held %d MiB, and reserved %d", held>>20, batch.memory()>>20)
-	}
-	runtime.KeepAlive(encoder)
+	defer runtime.KeepAlive(encoder)
+	return liveBytes() - before, batch.memory()
 }

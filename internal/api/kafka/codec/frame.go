@@ -3,6 +3,8 @@ package codec
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/tarnhq/tarn/internal/base/headroom"
 )
 
 // Frames are pooled in sizes that are powers of two.
@@ -37,6 +39,7 @@ func NewFrame(size int) *Frame {
 			return f
 		}
 	}
+	defer headroom.Expect(int64(FrameCost(size))).Done()
 	return &Frame{make([]byte, size, FrameCost(size))}
 }
 
