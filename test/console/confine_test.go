@@ -13,7 +13,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/sqlbox"
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -72,26 +71,6 @@ func TestTheKernelKeepsAConfinedProcessInItsFolder(t *testing.T) {
 	}
 }
 
-// Confine is all that a query gets on a machine for which CheckHiding fails.
-func TestAQueryWithoutARootOfItsOwnLearnsOfNoOtherFile(t *testing.T) {
-	tier.Kernel(t, sqlbox.Check())
-	const variable, found = "TARN_TEST_LOOKS_FROM", "the query found a file"
-	if dir := os.Getenv(variable); dir != "" {
-		harness.Must(t, sqlbox.Confine(dir, 1000))
-		if _, err := os.Stat(os.Args[0]); err == nil {
-			fmt.Println(found)
-		}
-		return
-	}
-	child := exec.Command(os.Args[0], "-test.run", t.Name())
-	child.Env = append(os.Environ(), variable+"="+t.TempDir())
-	var verdict error
-	if strings.Contains(harness.Output(t, child), found) {
-		verdict = errors.New(found)
-	}
-	knownbug.Shows(t, verdict)
-}
-
 // disguised returns SQL for a path that DuckDB takes to lie in the query's folder. The kernel reads it only up to the NUL.
 func disguised(path string) string {
 	return "'" + path + "' || chr(0) || repeat('/..', 50) || parse_dirpath(current_setting('temp_directory')) || '/x'"
@@ -134,9 +113,7 @@ func TestAPathThatFoolsDuckDBReachesNoFileAndNoKey(t *testing.T) {
 				t.Errorf("through %s, %s gave %.200q", name, attack, answer)
 			}
 		}
-		if lack := sqlbox.CheckHiding(); lack != nil {
-			t.Log(lack)
-		} else if answer, _ := ask("SELECT 'size: ' || size FROM read_blob(" + disguised(file) + ")"); strings.Contains(answer, "size: 20") {
+		if answer, _ := ask("SELECT 'size: ' || size FROM read_blob(" + disguised(file) + ")"); strings.Contains(answer, "size: 20") {
 			t.Errorf("through %s, a query learnt a file's size: %s", name, answer)
 		} else {
 			look := func(path string) string {

@@ -20,7 +20,7 @@ import (
 //
 //   - It is given no secret: no variable, no login and no key. Its parent relays what it may read (query.Relay).
 //   - Landlock lets it open no file outside its folder, which shuts /proc too.
-//   - That folder is its root, so that it cannot learn what other files there are (CheckHiding).
+//   - That folder is its root, so that it cannot learn what other files there are.
 //   - A seccomp filter leaves it the system calls that computing needs: no socket, no program, no other process.
 //   - RLIMIT_FSIZE bounds each file.
 //   - The server watches the folder's total, the memory and the threads, for which the kernel has no limit that needs no root.

@@ -15,8 +15,16 @@ import (
 // minLandlock is the first version that can keep a process from truncating a file.
 const minLandlock = 3
 
-// Check says why this kernel cannot confine a query, or returns nil if it can.
+// Check says why this machine cannot confine a query, or returns nil if it can.
 func Check() error {
+	if err := checkKernel(); err != nil {
+		return err
+	}
+	_, err := rootChanger()
+	return err
+}
+
+func checkKernel() error {
 	if version, err := landlocksys.LandlockGetABIVersion(); err != nil || version < minLandlock {
 		return errors.New("this kernel cannot keep a query from the machine's files: that needs Linux 6.2 or later, with Landlock enabled")
 	}
@@ -32,7 +40,7 @@ func Confine(dir string, maxFileBytes int64) error {
 	return confine(dir, maxFileBytes, func() error { return nil })
 }
 
-// confineAndHide is Confine, and also makes dir the root if this process may.
+// confineAndHide is Confine, and also makes dir the root.
 func confineAndHide(dir string, maxFileBytes int64) error {
 	return confine(dir, maxFileBytes, func() error { return changeRoot(dir) })
 }
@@ -40,7 +48,7 @@ func confineAndHide(dir string, maxFileBytes int64) error {
 // confine calls hide after Landlock, which finds the threads through /proc, and
 // before the filter, which would refuse it.
 func confine(dir string, maxFileBytes int64, hide func() error) error {
-	if err := Check(); err != nil {
+	if err := checkKernel(); err != nil {
 		return err
 	}
 	// Or a write past the limit would kill the process if one of DuckDB's threads made it, and the user would not learn why.

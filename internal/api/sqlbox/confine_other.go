@@ -13,9 +13,6 @@ func Check() error { return errors.New("queries can be confined only on Linux, o
 // Confine fails, as Check does.
 func Confine(string, int64) error { return Check() }
 
-// CheckHiding fails, as Check does.
-func CheckHiding() error { return Check() }
-
 func confineAndHide(string, int64) error { return Check() }
 
 func processAttributes() *syscall.SysProcAttr { return nil }

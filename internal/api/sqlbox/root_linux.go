@@ -14,16 +14,10 @@ import (
 
 // Landlock judges what a process opens, but not what it looks up: stat answers for any
 // path, and open tells a forbidden file from a missing one. So a query's folder also
-// becomes its root, where the machine allows that. The process must then keep no descriptor
+// becomes its root, or the query does not run. The process must then keep no descriptor
 // of a folder outside it, since a path can start from any.
 
-var errNoOwnRoot = errors.New("a query can learn which files this machine has, and their sizes: hiding them needs user namespaces, or CAP_SYS_CHROOT")
-
-// CheckHiding says why this machine cannot hide its files' names from a query, or returns nil if it can.
-func CheckHiding() error {
-	_, err := rootChanger()
-	return err
-}
+var errNoOwnRoot = errors.New("this machine cannot hide its files' names from a query: that needs user namespaces, or CAP_SYS_CHROOT")
 
 // rootChanger returns how to start a process so that it may change its root.
 var rootChanger = sync.OnceValues(func() (syscall.SysProcAttr, error) {
@@ -46,21 +40,18 @@ var rootChanger = sync.OnceValues(func() (syscall.SysProcAttr, error) {
 
 // processAttributes are those of a process that will call confine.
 func processAttributes() *syscall.SysProcAttr {
-	way, _ := rootChanger() // without one it is confined all the same
+	way, _ := rootChanger() // without one it refuses to run
 	return &way
 }
 
-// changeRoot makes dir the root, if this process may. What dir holds keeps its path,
+// changeRoot makes dir the root. What dir holds keeps its path,
 // which DuckDB has been given by now. A link would not do, since DuckDB resolves those.
 func changeRoot(dir string) error {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return err
 	}
-	switch err := syscall.Chroot(dir); {
-	case errors.Is(err, syscall.EPERM), errors.Is(err, syscall.EACCES), errors.Is(err, syscall.ENOSYS):
-		return nil // see CheckHiding
-	case err != nil:
+	if err := syscall.Chroot(dir); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir("/")

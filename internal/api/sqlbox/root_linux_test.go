@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -28,7 +30,35 @@ func TestMain(m *testing.M) {
 		go lookFor(os.Args[2])
 		Work()
 	}
+	if len(os.Args) == 3 && os.Args[1] == unprivilegedArgument {
+		lookWithoutPrivileges(os.Args[2])
+	}
 	os.Exit(m.Run())
+}
+
+// unprivilegedArgument makes this program confine itself to the next argument, without the right to change its root.
+const unprivilegedArgument = "--unprivileged"
+
+func lookWithoutPrivileges(dir string) {
+	runtime.LockOSThread() // capabilities are a thread's
+	var none [2]unix.CapUserData
+	if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]); err != nil {
+		panic(err)
+	}
+	if err := confineAndHide(dir, 1000); err != nil {
+		fmt.Print(err)
+	} else if _, err := os.Stat("/proc"); err == nil {
+		fmt.Print("the query found a file")
+	}
+	os.Exit(0)
+}
+
+func TestAQueryWithoutARootOfItsOwnLearnsOfNoOtherFile(t *testing.T) {
+	tier.Kernel(t, checkKernel())
+	said, err := exec.Command(os.Args[0], unprivilegedArgument, t.TempDir()).CombinedOutput()
+	if err != nil || !strings.HasPrefix(string(said), "changing the query's root") {
+		t.Errorf("the query was not refused: %s (%v)", said, err)
+	}
 }
 
 // lookFor waits until the process is confined, and then ends it with a list of the
@@ -56,9 +86,6 @@ func lookFor(path string) {
 
 func TestNativeCodeInAQueryFindsNoFileFromAnyDescriptor(t *testing.T) {
 	tier.Kernel(t, Check())
-	if lack := CheckHiding(); lack != nil {
-		t.Skip(lack) // see TestAQueryWithoutARootOfItsOwnLearnsOfNoOtherFile
-	}
 	secret := filepath.Join(t.TempDir(), "secret")
 	self, err := os.Executable()
 	if err := cmp.Or(err, os.WriteFile(secret, nil, 0o600)); err != nil {

@@ -78,8 +78,6 @@ func Mount(routes *gate.Router, cfg Config) {
 	s.removeAbandoned()
 	if s.off != nil {
 		cfg.Logger.Warn("the console's SQL page is off; see docs/operate/console.md", "reason", s.off)
-	} else if err := CheckHiding(); err != nil {
-		cfg.Logger.Warn("the console's SQL page is on, but see docs/operate/console.md", "reason", err)
 	}
 	routes.HandleFunc("GET /readyz", gate.Public, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ready") })
 	routes.HandleFunc("POST /query", gate.User, func(w http.ResponseWriter, r *http.Request) {
