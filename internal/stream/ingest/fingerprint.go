@@ -16,7 +16,7 @@ import (
 )
 
 // inheritedFor is how long after the secret was made a batch from before it can be retried by a user who may
-// not read it. Such a batch has an unmasked fingerprint or none, so others can check a guess at it meanwhile.
+// not read it. Such a batch has an unmasked fingerprint, which could be forged once its events are gone.
 // It is three times the longest for which a stock producer's defaults let a batch time out.
 const inheritedFor = 15 * time.Minute
 
@@ -122,8 +122,8 @@ type signature struct {
 	masked, unmasked record.Author
 	// inherits says that the batches from before the secret may still be retried.
 	inherits bool
-	// lost says that those were taken with another secret, which is gone.
-	lost bool
+	// unsure says that such a batch might not be recognised: its secret is gone, or the time of day is not known.
+	unsure bool
 }
 
 // signatureOf is for the author of a batch that has been uploaded.
@@ -132,9 +132,9 @@ func (w *Writer) signatureOf(author record.Author) signature {
 		return signature{}
 	}
 	secret := w.secret.Load()
-	age := w.cfg.Now().Sub(time.UnixMilli(secret.MadeMs))
-	inherits := age < inheritedFor
-	return signature{masked: secret.Mask(author), unmasked: author, inherits: inherits, lost: inherits && secret.Replaces}
+	now := w.cfg.Now()
+	inherits := !now.IsZero() && now.Sub(time.UnixMilli(secret.MadeMs)) < inheritedFor
+	return signature{masked: secret.Mask(author), unmasked: author, inherits: inherits, unsure: now.IsZero() || inherits && secret.Replaces}
 }
 
 // signed reports whether a fingerprint was taken of some events from this author.

@@ -51,8 +51,10 @@ func TestAnInheritedBatchIsRetriedAcrossTheUpgrade(t *testing.T) {
 			time.Sleep(48 * time.Minute) // however long the cluster was stopped
 
 			b := r.start(2, nil)
-			expect(t, b.produce(from("ann", vote(votes, "yes"))), 0, nil)
-			expect(t, b.produce(from("ann", vote(votes, "no"))), -1, lane.ErrOutOfOrder)
+			if fingerprint != noFingerprint { // for which, see TestAWritersRetryGetsItsOffsetAcrossAnUpgradeFromBeforeFingerprints
+				expect(t, b.produce(from("ann", vote(votes, "yes"))), 0, nil)
+				expect(t, b.produce(from("ann", vote(votes, "no"))), -1, lane.ErrOutOfOrder)
+			}
 
 			// A user who may read the topic needs no proof of whose the batch is.
 			time.Sleep(time.Hour)
@@ -108,7 +110,21 @@ func TestAWriterCannotCheckAGuessAtAnInheritedBatch(t *testing.T) {
 // Ann's retry and eve's right guess are the same bytes, and nothing says whose the batch was.
 func TestAWriterCannotCheckAGuessJustAfterAnUpgradeFromBeforeFingerprints(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.Shows(t, guessAtInheritedVote(newRig(t), noFingerprint, nil, 0))
+		must(0, guessAtInheritedVote(newRig(t), noFingerprint, nil, 0))
+	})
+}
+
+func TestAWritersRetryGetsItsOffsetAcrossAnUpgradeFromBeforeFingerprints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		votes := r.inheritVote(noFingerprint)
+		b := r.start(2, nil)
+		expect(t, b.produce(from("ann", vote(votes, "no"))), -1, ingest.ErrUnknown)
+		retried := b.produce(from("ann", vote(votes, "yes")))
+		if retried.Err != nil {
+			expect(t, retried, -1, ingest.ErrUnknown)
+		}
+		knownbug.Shows(t, retried.Err)
 	})
 }
 

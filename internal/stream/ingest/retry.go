@@ -217,10 +217,8 @@ func (r retry) judge(c comparison, sender signature) error {
 		own := sender.signed(fingerprint, c.stored) || sender.signed(fingerprint, c.storedContent)
 		switch {
 		case own:
-		case fingerprint == 0 && sender.inherits:
-			// It is from before fingerprints, and its producer may be waiting for this answer.
-		case fingerprint == 0, sender.lost, r.Restamping != KeepsTimestamps:
-			// Earlier releases took the fingerprints of some restamped batches in a third way.
+		case fingerprint == 0, sender.unsure, r.Restamping != KeepsTimestamps:
+			// Earlier releases took no fingerprints, or those of some restamped batches in a third way.
 			return errOtherAuthor
 		default:
 			return errOtherEvents

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestAWriterCannotCheckAGuessAtAnInheritedBatchJustAfterTheClockHasJumped(t *testing.T) {
@@ -32,6 +30,6 @@ func TestAWriterCannotCheckAGuessAtAnInheritedBatchJustAfterTheClockHasJumped(t 
 		must(0, guess())
 
 		jumped.Store(true)
-		knownbug.Shows(t, guess())
+		must(0, guess())
 	})
 }
