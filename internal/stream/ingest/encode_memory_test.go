@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -39,7 +40,7 @@ func TestALargeFlushIsEncodedWithinItsMemory(t *testing.T) {
 			batches = append(batches, batchOf(orders, i, said(strings.Repeat("x", segmentBytes), 1)))
 		}
 		answers := b.submit(batches...)
-		synctest.Wait()
+		time.Sleep(time.Second) // of the bubble, for the flush
 		if got := tail.staged.Load(); got != 2 {
 			t.Errorf("%d segments are encoded at once, in the memory for 2", got)
 		}
