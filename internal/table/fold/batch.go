@@ -33,6 +33,7 @@ type Job struct {
 	Layout  tablefile.Layout
 
 	Sources []Source
+	User    string // for whom Encoder.Fold works
 
 	// Grower, if it is not nil, replaces Layout with one that grows by the fields of the events.
 	Grower *Grower

@@ -38,6 +38,8 @@ type Encoder struct {
 	checker     *readback.Checker
 	memoryBytes int64
 	memory      *semaphore.Weighted
+	stored      *semaphore.Weighted // see users.go
+	users       allowances
 	gets        *semaphore.Weighted
 	cores       *semaphore.Weighted
 	swollen     *semaphore.Weighted
@@ -55,6 +57,8 @@ func NewEncoder(cfg EncoderConfig) *Encoder {
 	return &Encoder{
 		store: cfg.Store, checker: cfg.Checker, memoryBytes: cfg.MemoryBytes,
 		memory: semaphore.NewWeighted(cfg.MemoryBytes), gets: semaphore.NewWeighted(maxGets),
+		stored:  semaphore.NewWeighted(cfg.MemoryBytes / storedShare),
+		users:   allowances{byUser: map[string]*allowance{}},
 		cores:   semaphore.NewWeighted(int64(cmp.Or(cfg.Cores, math.MaxInt32))),
 		swollen: semaphore.NewWeighted(maxSwollen),
 		writers: writerPool{limitBytes: cfg.MemoryBytes / idleShare},
@@ -72,22 +76,17 @@ func NewEncoder(cfg EncoderConfig) *Encoder {
 // file, in any order and from several goroutines at once. A file that is all
 // holes has no data.
 func (e *Encoder) Fold(ctx context.Context, job Job, emit func(data []byte, info tablefile.Info) error) error {
+	own, done := e.users.open(job.User, e.memoryBytes)
+	defer done()
 	group, running := errgroup.WithContext(ctx)
 	for _, b := range e.cut([]*Job{&job}) {
-		release, err := e.Reserve(running, b.memory())
-		if err != nil {
+		weight := e.weight(b)
+		if own.Acquire(running, weight) != nil {
 			break
 		}
 		group.Go(func() error {
-			defer release()
-			files, faults, err := e.encode(running, b, e.fetch(running, b))
-			if err != nil {
-				return err
-			}
-			if len(faults) > 0 {
-				return faults[0].err
-			}
-			return emit(files[0].data, files[0].info)
+			defer own.Release(weight)
+			return e.foldInSteps(running, b, func(f *file) error { return emit(f.data, f.info) })
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -23,7 +23,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/live"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const twoBands = index.BandLanes*lane.Slots + 1
@@ -316,8 +315,9 @@ func TestALargeTailDoesNotWaitBehindAnotherUsersLargeTails(t *testing.T) {
 		b.Produce(mine)
 		ctx, cancel := context.WithTimeout(live.ForUser(t.Context(), "bob"), time.Minute)
 		defer cancel()
-		_, err := b.Union(ctx, mine.ID)
-		knownbug.Shows(t, err)
+		table, err := b.Union(ctx, mine.ID)
+		b.Must(err)
+		b.Must(b.Query(table.Metadata, mine, 1))
 	})
 }
 

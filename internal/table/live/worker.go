@@ -95,7 +95,7 @@ func (l *Loader) foldPart(ctx context.Context, p *part, private *fold.Grower) (*
 	grower := sync.OnceValues(func() (*fold.Grower, error) { return l.currentLayout(ctx, t, private) })
 	r := new(result)
 	for rest := slices.Clone(p.Spans); len(rest) > 0; {
-		job := fold.Job{Topic: p.Topic, MaxExcess: p.MaxExcess}
+		job := fold.Job{Topic: p.Topic, User: p.User, MaxExcess: p.MaxExcess}
 		var reading errgroup.Group
 		reading.Go(func() (err error) {
 			job.Sources, rest, err = l.readPage(ctx, shares, rest)
