@@ -87,8 +87,11 @@ const (
 	RecoveredPrefix = "tarn_recovered_"
 )
 
+// OffsetsTopic has a copy of each group's commits, and so the names of all groups and of their topics.
+const OffsetsTopic = "__consumer_offsets"
+
 func holdsOthersEvents(topic string) bool {
-	return strings.HasPrefix(topic, SalvagePrefix) || strings.HasPrefix(topic, RecoveredPrefix)
+	return strings.HasPrefix(topic, SalvagePrefix) || strings.HasPrefix(topic, RecoveredPrefix) || topic == OffsetsTopic
 }
 
 // holdsForOthersEvents reports whether a grant gives op on such a topic.
@@ -97,7 +100,17 @@ func (r *Rights) holdsForOthersEvents(grant *ACL, op Operation, topic Resource) 
 		// A consumer of a pattern takes each topic that it is shown, and ends at one that it may not read.
 		return holdsOthersEvents(grant.Name) || !r.withholdsReading(topic)
 	}
+	if op == Read && topic.Name == OffsetsTopic {
+		return grant.Name == OffsetsTopic || !r.isDeniedSomeName()
+	}
 	return op != Read || r.reachesOthersEvents(grant)
+}
+
+// isDeniedSomeName reports whether an ACL hides a group or a topic from the user.
+func (r *Rights) isDeniedSomeName() bool {
+	return slices.ContainsFunc(r.acls, func(a ACL) bool {
+		return a.Permission == Deny && (a.Kind == TopicKind || a.Kind == GroupKind) && a.covers(Describe)
+	})
 }
 
 // withholdsReading reports whether the user could read a topic, if only it did not hold others' events.

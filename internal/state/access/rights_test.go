@@ -117,6 +117,29 @@ func TestARestoresTopicIsHiddenWhereItsReadingIsWithheld(t *testing.T) {
 	}
 }
 
+func TestTheOffsetsTopicShowsNoNameThatADenialHides(t *testing.T) {
+	all, notSalaries := onTopic(Allow, Read, "*"), onTopic(Deny, All, "salaries")
+	notPayroll := onTopic(Deny, Describe, "payroll")
+	notPayroll.Kind = GroupKind
+	for name, c := range map[string]struct {
+		acls []ACL
+		want bool
+	}{
+		"every topic":         {[]ACL{all}, true},
+		"a hidden topic":      {[]ACL{all, notSalaries}, false},
+		"a hidden group":      {[]ACL{all, notPayroll}, false},
+		"a prefix":            {[]ACL{onTopic(Allow, Read, "_+"), notPayroll}, false},
+		"a denial of reading": {[]ACL{all, onTopic(Deny, Read, "salaries")}, true},
+		"a grant by name":     {[]ACL{onTopic(Allow, Read, OffsetsTopic), notSalaries}, true},
+	} {
+		for _, op := range []Operation{Read, Describe} {
+			if got := rightsOf(c.acls...).Allows(op, Topic(OffsetsTopic)); got != c.want {
+				t.Errorf("%s, for operation %v: got %v", name, op, got)
+			}
+		}
+	}
+}
+
 func TestAllowsSomeAgreesWithTryingEveryName(t *testing.T) {
 	acl := rapid.Custom(func(t *rapid.T) ACL {
 		return onTopic(rapid.SampledFrom([]Permission{Allow, Deny}).Draw(t, "permission"), rapid.SampledFrom([]Operation{All, Read, Write}).Draw(t, "op"),

@@ -7,13 +7,14 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
 // OffsetsTopic, if somebody creates it, gets a copy of each commit in Kafka's
 // format, for tools that follow lag that way. The catalog holds the truth, and
 // Tarn never reads the topic. So a copy is dropped rather than waited for.
-const OffsetsTopic = "__consumer_offsets"
+const OffsetsTopic = access.OffsetsTopic
 
 const (
 	maxPublishingBytes = 16 << 20
