@@ -208,3 +208,15 @@ func TestProduceIsRefusedIfItsRightIsRevokedBeforeItIsAdmitted(t *testing.T) {
 	meanwhile.set(func() { s.deny(access.Topic("new")) })
 	expectRefused(t, produced(ask[kmsg.Response](c, s.produce(batchOf("a"))))[0], kerr.TopicAuthorizationFailed)
 }
+
+func TestTheWritePathIsToldOfARightThatEndedWhileItsBatchWasLate(t *testing.T) {
+	t.Parallel()
+	s := newSecured(t)
+	s.log.pause()
+	s.bob().send(s.produce(batchOf("a")))
+	s.await("it is submitted", func() bool { return s.log.holding() == 1 })
+	held := s.log.held[0]
+	expect(t, "before the revocation", held.Revoked(&held.Batches[0]), false)
+	s.deny(access.Topic("t"))
+	s.await("the batch counts as revoked", func() bool { return held.Revoked(&held.Batches[0]) })
+}

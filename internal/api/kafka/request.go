@@ -49,6 +49,7 @@ type request struct {
 var requests = sync.Pool{New: func() any {
 	r := &request{produce: &produceCall{done: make(chan struct{}, 1)}}
 	r.produce.Done = r.produced
+	r.produce.Revoked = r.revoked
 	return r
 }}
 

@@ -49,6 +49,9 @@ type Request struct {
 	Done func()
 	// SentAfter, if set, is how early the producer may have sent it. See order.go.
 	SentAfter time.Time
+	// Revoked, if set, reports whether the right to a batch has ended while it waited.
+	// It is asked just before the commit of each batch that has an Author. It must not block.
+	Revoked func(*Batch) bool
 
 	// waiting counts batches, and Submit itself.
 	waiting atomic.Int32

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sync"
 	"time"
 
@@ -98,12 +99,31 @@ func (w *Writer) store(ctx context.Context, u *upload) error {
 	if crc32.Checksum(data, castagnoli) != checksum {
 		return w.mismatch(errors.New(u.name + " changed in memory while it was uploaded"))
 	}
+	w.abandonRevoked(u)
 	w.sequencers.stored(u, stored)
 
 	w.metrics.segments.Inc()
 	w.metrics.segmentBytes.Add(float64(len(data)))
 	w.metrics.uploadSeconds.Observe(time.Since(u.flushed).Seconds())
 	return nil
+}
+
+var errRevoked = errors.New("the right to a batch in the same commit was revoked while it waited")
+
+// abandonRevoked gives up the offers that may no longer be committed. A claim stands or falls
+// whole, so other users' batches in it time out too.
+func (w *Writer) abandonRevoked(u *upload) {
+	for _, o := range u.offers {
+		if slices.ContainsFunc(o.blocks, (*block).hasRevoked) {
+			w.sequencers.abandon(errRevoked, o)
+		}
+	}
+}
+
+func (k *block) hasRevoked() bool {
+	return slices.ContainsFunc(k.batches, func(b *Batch) bool {
+		return b.Author != 0 && b.request.Revoked != nil && b.request.Revoked(b)
+	})
 }
 
 // prepare does all that must come before u is offered.
