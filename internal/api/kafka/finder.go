@@ -3,6 +3,7 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -72,7 +73,7 @@ func (f *topicFinder) byName(name string) (*topic.Topic, error) {
 // find returns a topic that has the partition.
 func (f *topicFinder) find(ref topicRef, partition int32) (*topic.Topic, error) {
 	t, err := f.lookUp(ref, partition)
-	if err == errTopicDenied || err == errUnsure {
+	if errors.Is(err, errTopicDenied) || errors.Is(err, errUnsure) {
 		return nil, err
 	} else if err != nil {
 		f.sync()

@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -115,7 +116,7 @@ func (r *Reader) findStarts(ctx context.Context, t *topic.Topic, seeks []*Seek) 
 }
 
 func (r *Reader) seekError(at place, err error) error {
-	if err == nil || err == topic.ErrNotFound {
+	if err == nil || errors.Is(err, topic.ErrNotFound) {
 		return err
 	}
 	return r.unreadableError(at, err)
