@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -70,7 +71,32 @@ func TestTheOffsetsFromALostSegmentOnBecomeAHoleAndTheEventsAreSalvaged(t *testi
 	}
 }
 
-// The bucket is the same as in the test above, where all those offsets were acknowledged.
+// Folds and union reads take a lane's entries in the order of their times.
+func TestAHoleWithinATailIsNoLaterThanTheEventsAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		lost := w.Produce(w.a)
+		w.Produce(w.a)
+		time.Sleep(time.Second)
+		w.Produce(w.b)
+		w.fold(w.b)
+		w.record()
+		w.Must(w.Store.Delete(w.ctx, lost))
+
+		w.restoreDespiteDamage()
+		id, _ := w.a.Place(0)
+		query := lane.Query{Lane: id, Folded: must(index.ReadFolded(w.ctx, w.Catalog, w.Topics.Current(), id))}
+		tail := must(lane.Log{Catalog: w.Catalog, Store: w.Store}.Tails(w.ctx, catalog.Latest, query))[0].Entries
+		if len(tail) < 2 || !tail[0].IsHole() {
+			t.Fatalf("the tail has %d entries, and does not begin with the hole", len(tail))
+		}
+		if tail[0].TimeMs > tail[1].TimeMs {
+			t.Errorf("the hole is %d ms later than the next entry", tail[0].TimeMs-tail[1].TimeMs)
+		}
+	})
+}
+
+// The bucket is the same as if both had been acknowledged, and the first then lost.
 func TestARestoreLeavesNoHoleForASegmentThatNeverArrived(t *testing.T) {
 	w := newWorld(t)
 	w.Produce(w.a, w.b)

@@ -322,7 +322,7 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 			}
 			e.Block.Segment = stored
 		}
-		b.skip(l, l.Gap(e), e.TimeMs)
+		b.skip(l, l.Gap(e), e)
 		before := l.Ends
 		l.Extend(e)
 		for slot, end := range l.Ends {
@@ -361,7 +361,7 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	if !hasProducers {
 		b.holdProducers(l)
 	}
-	b.skip(l, unknown, b.nowMs())
+	b.skip(l, unknown, nil)
 
 	b.mu.Lock()
 	for _, tenant := range b.topics.Tenants(l.Lane) {
@@ -377,13 +377,17 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	return nil
 }
 
-// skip leaves holes.
-func (b *builder) skip(l *laneTail, lengths [lane.Slots]record.Offset, atMs int64) {
+// skip leaves holes before an entry, or at the end if that is nil.
+func (b *builder) skip(l *laneTail, lengths [lane.Slots]record.Offset, next *lane.Entry) {
 	if lengths == [lane.Slots]record.Offset{} {
 		return
 	}
 	before := l.Ends
-	l.Skip(lengths, hole.LostCatalog, atMs)
+	if next != nil {
+		l.SkipBefore(next, lengths, hole.LostCatalog)
+	} else {
+		l.Skip(lengths, hole.LostCatalog, b.nowMs())
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, tenant := range b.topics.Tenants(l.Lane) {

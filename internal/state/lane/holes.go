@@ -68,6 +68,15 @@ func (r *Rebuild) Skip(lengths [Slots]record.Offset, cause hole.Cause, nowMs int
 	}
 }
 
+// SkipBefore is Skip for a hole that an entry will follow. That may be older than another
+// table's newest event, and the hole must not be newer than it, since readers order entries by time.
+func (r *Rebuild) SkipBefore(next *Entry, lengths [Slots]record.Offset, cause hole.Cause) {
+	newestMs := r.TimeMs
+	r.TimeMs = next.TimeMs
+	r.Skip(lengths, cause, next.TimeMs)
+	r.TimeMs = max(r.TimeMs, newestMs)
+}
+
 func (e *Entry) ends() (ends [Slots]record.Offset) {
 	for slot, run := range e.Runs {
 		ends[slot] = run.End
