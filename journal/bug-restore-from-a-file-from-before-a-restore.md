@@ -8,4 +8,4 @@
 
 **Test.** `TestARestoreFromAFileFromBeforeAnotherRestoreBringsBackTheUnfoldedTail`.
 
-**Cost.** None. Without that restore's `.forks` object, or after one that made topics again, the events are still skipped and salvaged.
+**Cost.** None. Without that restore's `.forks` object, the events are still skipped and salvaged.

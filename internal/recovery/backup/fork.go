@@ -24,6 +24,8 @@ import (
 type Fork struct {
 	// Revived says that the restore made topics or partitions again from their files, in other slots than they had.
 	Revived bool `json:"revived,omitempty"`
+	// RevivedFrom has the first such partition of each topic. If it is nil, any may be one.
+	RevivedFrom map[topic.ID]int32 `json:"revived_from,omitempty"`
 	// Generation is the restore's first. Every earlier file has a lower one.
 	Generation cluster.Generation `json:"Generation"`
 	// Since is zero, unless the Fork is only about the files of an epoch that the restore passed over. It is

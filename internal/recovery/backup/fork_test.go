@@ -23,6 +23,13 @@ func TestStoredForksStayReadable(t *testing.T) {
 	}
 }
 
+func TestAStoredForkThatMadePartitionsAgainStaysReadable(t *testing.T) {
+	forks := []Fork{{Generation: 130, Ends: sampleForks[0].Ends, Revived: true, RevivedFrom: map[topic.ID]int32{{1}: 1}}}
+	if got := must(DecodeForks(golden.File(t, "forks-revived.golden", EncodeForks(forks)))); !reflect.DeepEqual(got, forks) {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestForksComeBackFromTheCatalogHoweverLarge(t *testing.T) {
 	small := []Fork{{Objects: []string{"tables/a", "tables/b"}}, {Generation: 400, Ends: sampleForks[0].Ends, Holes: map[topic.ID][]Hole{{1}: {{Partition: 1, First: 2, End: 5}}}}}
 	stored := golden.File(t, "fork-piece.golden", ForkItems(small)[0].Value)

@@ -45,13 +45,14 @@ func (b *builder) inHistory(stranded []*lane.BandEntry) (epochs [][]*lane.BandEn
 // fitsForks reports whether a claim lies after the fork that began its epoch, and before the later ones up to the newest claim.
 func (b *builder) fitsForks(claim, newest *lane.BandEntry) bool {
 	var own *backup.Fork
-	var later []backup.Fork
+	var earlier, later []backup.Fork
 	for _, fork := range b.passedOver {
 		switch {
-		case fork.Since <= generationOf(claim) && fork.Revived:
+		case fork.Since <= generationOf(claim) && fork.Revived && fork.RevivedFrom == nil:
 			return false // its slots may be other topics'
 		case fork.Since <= generationOf(claim):
 			own = &fork
+			earlier = append(earlier, fork)
 		case fork.Since <= generationOf(newest):
 			later = append(later, fork)
 		}
@@ -66,7 +67,11 @@ func (b *builder) fitsForks(claim, newest *lane.BandEntry) bool {
 				run := runs[slot]
 				givenUp := slices.ContainsFunc(later, func(f backup.Fork) bool { return run.End > f.Ends[tenant.Topic.ID].At(partition) })
 				another := own != nil && int(partition) >= len(own.Ends[tenant.Topic.ID])
-				if run.End > run.First && (givenUp || another) {
+				moved := slices.ContainsFunc(earlier, func(f backup.Fork) bool {
+					first, wasRevived := f.RevivedFrom[tenant.Topic.ID]
+					return wasRevived && partition >= first
+				})
+				if run.End > run.First && (givenUp || another || moved) {
 					return false
 				}
 			}

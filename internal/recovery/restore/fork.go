@@ -39,7 +39,9 @@ func (b *builder) readForks(ctx context.Context) error {
 		}
 		if len(forks) > 0 {
 			began := forks[len(forks)-1]
-			b.passedOver = append(b.passedOver, backup.Fork{Generation: b.epoch.Generation(), Since: began.Generation, Ends: began.Ends, Revived: began.Revived})
+			b.passedOver = append(b.passedOver, backup.Fork{
+				Generation: b.epoch.Generation(), Since: began.Generation, Ends: began.Ends, Revived: began.Revived, RevivedFrom: began.RevivedFrom,
+			})
 		}
 	}
 	return nil
@@ -61,10 +63,13 @@ func (b *builder) addFork(ctx context.Context) error {
 		maps.DeleteFunc(fork.Ends, func(id topic.ID, _ index.Offsets) bool { return b.tables[id] == nil })
 		maps.DeleteFunc(fork.Holes, func(id topic.ID, _ []backup.Hole) bool { return b.tables[id] == nil })
 	}
-	own := backup.Fork{Generation: b.epoch.Generation(), Ends: map[topic.ID]index.Offsets{}, Holes: map[topic.ID][]backup.Hole{}}
+	own := backup.Fork{Generation: b.epoch.Generation(), Ends: map[topic.ID]index.Offsets{}, Holes: map[topic.ID][]backup.Hole{}, RevivedFrom: map[topic.ID]int32{}}
 	for id, t := range b.tables {
 		own.Ends[id] = t.kept
-		own.Revived = own.Revived || t.revived > 0
+		if t.revived > 0 {
+			own.Revived = true
+			own.RevivedFrom[id] = t.Partitions - t.revived
+		}
 		if len(t.holes) > 0 {
 			own.Holes[id] = t.holes
 		}

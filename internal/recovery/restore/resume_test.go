@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -219,6 +220,41 @@ func TestARestoreFromAFileFromBeforeAnotherRestoreBringsBackTheUnfoldedTail(t *t
 				t.Fatalf("%v are lost, and %d events are salvaged:\n%s", after.lost(t, before.events), len(after.salvaged), account)
 			}
 			w.wantAllBack(before)
+		})
+	}
+}
+
+func TestASecondRestoreFromAFileKeepsTheTailThoughTheFirstMadeATopicAgain(t *testing.T) {
+	for _, isSameFile := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			file, _ := w.fileThatTheSweepOvertakes()
+			// The first restore knows nothing of this topic, and gives its slots to the next.
+			unfiled := w.Create("unfiled", 2*lane.Slots)
+			late := w.Create("late", 2)
+			w.Produce(late)
+			w.fold(late)
+			newer := must(backup.Take(w.ctx, w.Catalog))
+			w.restoreFromFile(file)
+			w.Produce(w.a, w.b)
+			w.Produce(w.Topics.Current().ByID(late.ID))
+			before := w.consume()
+
+			if !isSameFile {
+				file = newer
+			}
+			account := w.restoreFromFile(file)
+			after := w.consume()
+			for at, value := range before.events {
+				if (at.topic == w.a.Name || at.topic == w.b.Name) && after.events[at] != value {
+					t.Fatalf("%v had %q, and now has %q:\n%s", at, value, after.events[at], account)
+				}
+			}
+			for at := range after.events {
+				if at.topic == unfiled.Name {
+					t.Errorf("%v has another topic's event", at)
+				}
+			}
 		})
 	}
 }
