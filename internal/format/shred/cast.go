@@ -79,7 +79,7 @@ func (s *Shredder) copyAsText(to *column.Vector, from *field) {
 			to.AddLevels(l.rep, l.def-1)
 			s.noteLack(from.path, "too long as text")
 		default:
-			to.AddBytes(l.rep, p.out)
+			to.AddBytes(l.rep, s.asSymbol(p.out, from, to.Leaf.ID))
 		}
 	}
 	s.entries += (maxTextBytes - p.room) / echoBytesPerEntry

@@ -100,12 +100,15 @@ func (r *relater) claimNames(old Layout) (gaining []int, _ error) {
 // groups returns one for each name of each struct, in the order of their first use.
 func (c *claimer) groups() (groups []*group) {
 	byMember := map[jsonMember]*group{}
+	var branches branchGroups
 	var visit func(plan int, parent *Field)
 	visit = func(plan int, parent *Field) {
 		parent = parent.value()
 		for _, f := range parent.Fields {
 			visit(plan, f)
-			// A union's branches are named after their types, and are no fields.
+			if parent.Wire == wireUnion {
+				branches.add(structID(parent), binding{plan, f})
+			}
 			if parent.Kind != column.Struct || parent.Wire == wireUnion {
 				continue
 			}
@@ -129,39 +132,12 @@ func (c *claimer) groups() (groups []*group) {
 		}
 	}
 	c.followRenamesInJSON(groups, byMember)
+	c.followAliasesInJSON(groups, byMember)
 	// A whole value and a member that is called "value" are different things, and keep their columns' names.
 	if whole, member := byMember[jsonMember{wholeValue, bareName}], byMember[jsonMember{0, bareName}]; whole != nil && member != nil {
 		groups = slices.DeleteFunc(groups, func(g *group) bool { return g == whole || g == member })
 	}
-	return groups
-}
-
-// followRenamesInJSON gives each name of a renamed field the JSON members that have another of its names.
-func (c *claimer) followRenamesInJSON(groups []*group, byMember map[jsonMember]*group) {
-	inJSON := map[*group][]binding{}
-	for _, g := range groups {
-		for _, s := range g.sources {
-			if c.languageOf(s.plan) == JSON {
-				inJSON[g] = append(inJSON[g], s)
-			}
-		}
-	}
-	if len(inJSON) == 0 {
-		return
-	}
-	for _, g := range groups {
-		if inJSON[g] != nil {
-			continue
-		}
-		for _, s := range g.sources {
-			// If that name has passed to another field, nothing tells which the JSON meant.
-			other := byMember[jsonMember{g.member.parent, column.FoldCase(s.field.Name)}]
-			if inJSON[other] != nil && other.contested == nil {
-				g.sources = slices.Concat(inJSON[other], g.sources)
-				break
-			}
-		}
-	}
+	return append(groups, branches.retyped(byMember)...)
 }
 
 // add takes a nil group, of a name that has had no column.
@@ -214,6 +190,9 @@ func (r *relater) noteBearers(fields [][]occurrence, displaced [][]displacedDefa
 				continue
 			}
 			sources[i] = append(sources[i], binding{o.plan, o.stored})
+			if o.parsed != nil && o.parsed.declared.isField() {
+				r.aliases[o.stored] = o.parsed.declared.names[1:]
+			}
 			key := jsonMember{parents[o.within].stored.Column, column.FoldCase(o.stored.Name)}
 			h, known := last[key]
 			h.passed = h.passed || known && h.field != i

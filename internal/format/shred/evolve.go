@@ -35,6 +35,8 @@ type Schema struct {
 	Version int
 	// Elsewhere says that it has never been in the topic's subject, so that its id must tell its place. Only Relate needs it.
 	Elsewhere bool
+	// OrderID, if set, tells that place in the id's stead, since the ids in its own subject may be out of order.
+	OrderID int
 	// FormerVersions are the places that it had before it was deleted and registered again.
 	FormerVersions []int
 	// NamedOnly is for a schema from outside the topic's subject. It describes only the values that name it.

@@ -154,8 +154,11 @@ func protobufHistory(schemas map[int]Schema) (history []Schema) {
 }
 
 func byVersion(a, b Schema) int {
-	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.ID, b.ID))
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.age(), b.age()))
 }
+
+// age orders the schemas that have no Version.
+func (s Schema) age() int { return cmp.Or(s.OrderID, s.ID) }
 
 // findMessage returns the type to which a path of field numbers leads from a message of s, or nil.
 func findMessage(s Schema, name string, path []int32) protoreflect.MessageDescriptor {
@@ -181,7 +184,8 @@ func (r *relater) asRegistered(versions []occurrence) []occurrence {
 	idOf := func(o occurrence) int { return r.layout.Plans[o.plan].SchemaID }
 	isGone := func(o occurrence) bool { return r.schemas[idOf(o)].Version == 0 }
 	inSubject := slices.DeleteFunc(slices.Clone(versions), isGone)
-	ordered := slices.SortedStableFunc(slices.Values(versions), func(a, b occurrence) int { return cmp.Compare(idOf(a), idOf(b)) })
+	ageOf := func(o occurrence) int { return cmp.Or(r.schemas[idOf(o)].age(), idOf(o)) }
+	ordered := slices.SortedStableFunc(slices.Values(versions), func(a, b occurrence) int { return cmp.Compare(ageOf(a), ageOf(b)) })
 	for i, o := range ordered {
 		if !isGone(o) {
 			ordered[i], inSubject = inSubject[0], inSubject[1:]

@@ -3,10 +3,13 @@ package shred
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tarnhq/tarn/internal/format/column"
 )
 
 // A Protobuf row shows what generated code of the latest version would. That goes beyond the bytes in three
@@ -96,6 +99,37 @@ func (s *Shredder) foreignSymbol(f *field, number int32) []byte {
 	s.scratch = strconv.AppendInt(s.scratch[:0], int64(number), 10)
 	s.keepBeside(f, s.scratch)
 	return s.scratch
+}
+
+// asSymbol returns the text of f for a column. If f is an integer that is an enum there, that is the first symbol of its number.
+func (s *Shredder) asSymbol(text []byte, f *field, columnID int) []byte {
+	if f.Kind == column.Boolean || f.Wire != wireVarint && f.Wire != wireUint32 {
+		return text
+	}
+	number, err := strconv.ParseInt(string(text), 10, 32)
+	if err != nil {
+		return text
+	}
+	for _, enum := range s.enums[numberedColumn{s.messageName, columnID, f.Number}] {
+		s.entries++
+		if symbol, known := s.symbolsOf(enum)[int32(number)]; known {
+			s.entries += len(symbol) / 8
+			s.namedLater = true
+			return symbol
+		}
+	}
+	return text
+}
+
+// namesMoreNumbers reports whether l has a further version of an enum into whose column integers were cast under old.
+func (l Layout) namesMoreNumbers(old Layout) bool {
+	before := enumsOf(old.Plans)
+	for key, enums := range enumsOf(l.Plans) {
+		if len(enums) > len(before[key]) && slices.ContainsFunc(old.Fills, func(f Fill) bool { return f.Cast && f.Column == key.column }) {
+			return true
+		}
+	}
+	return false
 }
 
 // A numbering has the fields that any version of a message has had, by their numbers, at any depth.

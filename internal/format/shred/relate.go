@@ -130,7 +130,7 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 	}
 	r.noteGains(old, slices.Concat(changed, echoed))
 	r.layout.Fills = joinFills(r.layout.Fills, r.added)
-	if !maps.Equal(r.layout.doubtedUnits(), old.doubtedUnits()) {
+	if !maps.Equal(r.layout.doubtedUnits(), old.doubtedUnits()) || r.layout.namesMoreNumbers(old) {
 		r.layout.reread(l.Version)
 	}
 	r.layout.Related = len(l.Plans)
@@ -369,6 +369,7 @@ type relater struct {
 	retold  []int                   // the columns that copy a new one, which rows with leftovers may gain
 	lacking []int                   // the columns of defaults that cannot be described
 	bearers map[jsonMember][]bearer // by a name in one case
+	aliases map[*Field][]string     // of the plans' Avro fields
 	isUnion map[int]bool            // by plan, whether its whole value is one
 
 	// What is left of each bound.
@@ -386,6 +387,7 @@ type relater struct {
 func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
 	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes}
 	r.bearers = map[jsonMember][]bearer{}
+	r.aliases = map[*Field][]string{}
 	r.isUnion = map[int]bool{}
 	r.protobufSchemas = protobufHistory(schemas)
 	if len(l.Outlines) == 0 || unpack(l.Outlines, &r.outlines) != nil || r.outlines == nil {
@@ -495,7 +497,7 @@ func recordNames(root *Field, s Schema) (names []string) {
 	for _, name := range root.declared.names {
 		names = append(names, "record "+name)
 		// Avro lets a record move to another namespace. Outside one subject, that is another record.
-		if s.Version > 0 {
+		if !s.Elsewhere {
 			names = append(names, "version of "+name[strings.LastIndexByte(name, '.')+1:])
 		}
 	}

@@ -169,7 +169,9 @@ func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old sh
 	if err != nil || !layout.Unrelated() {
 		return layout, err
 	}
-	related := shred.Relate(old, layout, s.relatable(layout, topicName+valueSuffix))
+	relatable := s.relatable(layout, topicName+valueSuffix)
+	r.orderElsewhere(s, topicName, relatable)
+	related := shred.Relate(old, layout, relatable)
 	if fillBytes(related) > maxFillBytes {
 		related, _ = related.Packed()
 	}
@@ -232,6 +234,32 @@ func (s *Set) relatable(l shred.Layout, name string) map[int]shred.Schema {
 		}
 	}
 	return schemas
+}
+
+// orderElsewhere gives the schemas from other subjects the order that they have there. A schema
+// keeps its id from whichever subject had it first, so ids do not tell that. The topic's own subjects have the last word.
+func (r *Registry) orderElsewhere(s *Set, topicName string, schemas map[int]shred.Schema) {
+	topics, subjects := r.cfg.Topics.Current(), s.Subjects()
+	for _, wanted := range []standing{shared, own} {
+		for _, subject := range subjects {
+			var ids, places []int
+			for _, v := range subject.Upto(Live) {
+				if given := schemas[int(v.ID)]; given.Elsewhere && !slices.Contains(ids, given.ID) {
+					ids = append(ids, given.ID)
+					places = append(places, cmp.Or(given.OrderID, given.ID))
+				}
+			}
+			if len(ids) < 2 || r.standingOf(subject.Name, topicName, topics) != wanted {
+				continue
+			}
+			slices.Sort(places)
+			for i, id := range ids {
+				given := schemas[id]
+				given.OrderID = places[i]
+				schemas[id] = given
+			}
+		}
+	}
 }
 
 // checkStored refuses a schema that would be too dear to parse. A release without

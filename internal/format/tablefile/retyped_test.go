@@ -1,0 +1,62 @@
+package tablefile
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+func TestARetypedBranchOfAUnionHasAllItsValuesUnderItsName(t *testing.T) {
+	for _, c := range []struct{ branch, first, older, second, newer, want string }{
+		{"array", `{"type":"array","items":"int"}`, "\x02\x02\x00", `{"type":"array","items":"double"}`, "\x02" + fiveAndAHalf + "\x00", "list: 1 null 5.5"},
+		{"array", `{"type":"array","items":"int"}`, "\x02\x02\x00", `{"type":"array","items":"string"}`, "\x02\x02a\x00", "list: 1 null a"},
+		{"map", `{"type":"map","values":"int"}`, "\x02\x02k\x02\x00", `{"type":"map","values":"string"}`, "\x02\x02k\x02a\x00", "map: 1 null a"},
+		{"long", `"long"`, "\x0e", `{"type":"long","logicalType":"timestamp-millis"}`, "\x10", "timestamptz: 7000 null 8000"},
+	} {
+		t.Run(c.second, func(t *testing.T) {
+			newNamedTable(t, avroField("x", `["string",`+c.first+`]`)).fold("\x01\x02"+c.older, "\x01\x00\x02s").
+				register(avroField("x", `["string",`+c.second+`]`)).fold("\x02\x02"+c.newer).want("x."+c.branch, "away").
+				backfill().want("x."+c.branch, c.want).want("x.string", "string: null s null")
+		})
+	}
+}
+
+func TestANumberThatBecomesAnEnumGetsItsSymbol(t *testing.T) {
+	number := protobufVersion("int32 status = 1;")
+	enum := func(symbols string) shred.Schema {
+		return protobufVersion("enum S { NEW = 0; " + symbols + " } S status = 1;")
+	}
+	newNamedTable(t, number).fold("\x01\x00\x08\x01", "\x01\x00\x08\x02", "\x01\x00").
+		register(enum("PAID = 1;")).fold("\x02\x00\x08\x01").backfill().want("status", "string: PAID 2 NEW PAID").
+		register(enum("PAID = 1; SENT = 2;")).backfill().want("status", "string: PAID SENT NEW PAID")
+	newNamedTable(t, enum("PAID = 1;")).fold("\x01\x00\x08\x01").
+		register(number).fold("\x02\x00\x08\x01").backfill().want("status", "string: PAID PAID")
+}
+
+func TestAnAvroAliasReachesRowsOfPlainJSON(t *testing.T) {
+	newNamedTable(t).fold(`{"price":10.5}`).
+		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).fold("\x01"+fiveAndAHalf).want("amount", "away").
+		backfill().fold(`{"price":1.5}`).want("amount", "double: 10.5 5.5 1.5").want("price", "double: 10.5 5.5 1.5")
+}
+
+// firstRowHas is the verdict of a known bug.
+func (x *namedTable) firstRowHas(name, want string) error {
+	if got := spellColumn(readRows(x.t, x.files[0].data)[0], x.namedColumn(name)); got != want {
+		return fmt.Errorf("%s is %s, and not %s", name, got, want)
+	}
+	return nil
+}
+
+func TestAnAvroDefaultReachesRowsOfPlainJSON(t *testing.T) {
+	x := newNamedTable(t).fold(`{"price":10.5}`).
+		register(avroVersion(`{"name":"price","type":"double"},{"name":"currency","type":"string","default":"EUR"}`)).backfill()
+	knownbug.Shows(t, x.firstRowHas("currency", "EUR"))
+}
+
+func TestAProtobufRenameReachesRowsOfAvro(t *testing.T) {
+	x := newNamedTable(t, avroField("fee", `"int"`)).fold("\x01\x02").
+		register(protobufVersion("int32 fee = 1;")).register(protobufVersion("int32 cost = 1;")).backfill()
+	knownbug.Shows(t, x.firstRowHas("cost", "1"))
+}
