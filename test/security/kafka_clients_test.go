@@ -125,3 +125,15 @@ func TestStockClientsLogInWithEveryMechanism(t *testing.T) {
 		}
 	}
 }
+
+// Debian's kcat has librdkafka 2.0.
+func TestAnOldLibrdkafkaLogsInBySCRAM(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1})
+	admin := c.Info().Security
+	for _, mechanism := range []string{"SCRAM-SHA-256", "SCRAM-SHA-512"} {
+		harness.Output(t, exec.CommandContext(t.Context(), harness.Tool(t, "kcat"), "-L", "-m", "120", "-b", c.Info().Kafka[0],
+			"-Xsecurity.protocol=SASL_SSL", "-Xssl.ca.location="+admin.CA, "-Xsasl.mechanism="+mechanism, "-Xsasl.username=admin", "-Xsasl.password="+admin.Password))
+	}
+}

@@ -2,6 +2,10 @@ package access
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/subtle"
+	"encoding/base64"
+	"strings"
 
 	"github.com/xdg-go/scram"
 )
@@ -13,7 +17,8 @@ type Exchange struct {
 	remote       string
 	conversation *scram.ServerConversation
 	credential   Credential
-	begun        bool
+	// These are the first message of each side.
+	greeting, challenge string
 }
 
 // Exchange begins a login from remote, an "ip:port".
@@ -35,25 +40,68 @@ func (r *Registry) Exchange(m Mechanism, remote string) *Exchange {
 }
 
 // Step answers the client's next message. The last step also gives the Session.
-// It fails as Login does.
+// It fails as Login does. After ErrStale it may be given the same message again.
 func (e *Exchange) Step(ctx context.Context, message []byte) (reply []byte, s *Session, err error) {
-	r, talk := e.registry, e.conversation
-	if !e.begun {
-		// The salt goes out before anything is proved, so it must be the newest.
-		if e.begun = true; !r.confirm(ctx) {
-			_, err = r.conclude(e.remote, nil, ErrStale)
+	r := e.registry
+	if e.challenge == "" {
+		if err := e.greet(ctx, string(message)); err != nil {
+			_, err = r.conclude(e.remote, nil, err)
 			return nil, nil, err
 		}
+		return []byte(e.challenge), nil, nil
 	}
-	text, err := talk.Step(string(message))
-	switch {
-	case err != nil || talk.AuthzID() != "" && talk.AuthzID() != talk.Username():
-		s, err = r.conclude(e.remote, nil, ErrDenied)
-	case talk.Valid():
-		s, err = r.conclude(e.remote, r.session(talk.Username(), e.credential, e.remote), nil)
-	}
+	signature, err := e.verify(string(message))
+	s, err = r.conclude(e.remote, r.session(e.conversation.Username(), e.credential, e.remote), err)
 	if err != nil {
 		return nil, nil, err
 	}
-	return []byte(text), s, nil
+	return base64.StdEncoding.AppendEncode([]byte("v="), signature), s, nil
+}
+
+func (e *Exchange) greet(ctx context.Context, greeting string) error {
+	// The salt goes out before anything is proved, so it must be the newest.
+	if !e.registry.confirm(ctx) {
+		return ErrStale
+	}
+	talk := e.conversation
+	challenge, err := talk.Step(greeting)
+	if err != nil || talk.AuthzID() != "" && talk.AuthzID() != talk.Username() {
+		return ErrDenied
+	}
+	e.greeting = greeting
+	e.challenge = challenge
+	return nil
+}
+
+// verify checks the client's last message by RFC 5802, and returns the server's signature.
+//
+// The library would refuse librdkafka before 2.6.1, which puts its own nonce once more before the
+// whole one. That one form is taken too. The proof covers the challenge either way, so it cannot be replayed.
+func (e *Exchange) verify(message string) (signature []byte, _ error) {
+	// The library has checked these: the channel binding, whom to act as, the name and the nonce.
+	greeting := strings.Split(e.greeting, ",")
+	signed, encodedProof, _ := strings.Cut(message, ",p=")
+	fields := strings.Split(signed, ",")
+	if len(greeting) < 4 || len(fields) < 2 {
+		return nil, ErrDenied
+	}
+	header := greeting[0] + "," + greeting[1] + ","
+	nonce, _, _ := strings.Cut(strings.TrimPrefix(e.challenge, "r="), ",")
+	sameHeader := fields[0] == "c="+base64.StdEncoding.EncodeToString([]byte(header))
+	sameNonce := fields[1] == "r="+nonce || fields[1] == greeting[3]+nonce
+
+	c, m := e.credential, e.credential.Mechanism
+	proof, err := base64.StdEncoding.DecodeString(encodedProof)
+	if err != nil || len(proof) != m.Hash().Size() || !sameHeader || !sameNonce {
+		return nil, ErrDenied
+	}
+	transcript := strings.TrimPrefix(e.greeting, header) + "," + e.challenge + "," + signed
+	clientKey := make([]byte, len(proof))
+	subtle.XORBytes(clientKey, proof, m.sign(c.StoredKey, transcript))
+	storedKey := m.Hash()
+	storedKey.Write(clientKey)
+	if !hmac.Equal(storedKey.Sum(nil), c.StoredKey) {
+		return nil, ErrDenied
+	}
+	return m.sign(c.ServerKey, transcript), nil
 }
