@@ -91,6 +91,7 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 	if err := c.read(f, out); err != nil {
 		return err
 	}
+	c.withholdDeleted(r, f)
 	if err := c.withhold(r, f); err != nil {
 		return err
 	}

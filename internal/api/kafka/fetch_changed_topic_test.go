@@ -26,11 +26,7 @@ func TestARunningConsumerNeverGetsADeletedNamesakesEvents(t *testing.T) {
 	ask[*kmsg.ProduceResponse](c, f.produce(batchOf("c")))
 
 	f.recreate() // the fixture's broker has no watch, as if that were late
-	var verdict error
-	if bytesAt(2) > 0 {
-		verdict = errors.New("it gets an event of the deleted topic")
-	}
-	knownbug.Shows(t, verdict)
+	expect(t, "the bytes that it gets of the deleted topic", bytesAt(2), 0)
 }
 
 func TestEventsFromBeforeLogAppendTimeKeepTheirTimestampType(t *testing.T) {

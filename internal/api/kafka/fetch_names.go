@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"time"
+
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -52,6 +54,33 @@ func (b *bookmarks) note(f *fetchCall) {
 	for i := range f.wants {
 		if w := &f.wants[i]; !f.parts[i].ref.byID && w.Err == nil {
 			(*b)[cellOf(w)] = w.Next()
+		}
+	}
+}
+
+// namesSyncLimit outlasts an election in the catalog, which is no reason to send consumers elsewhere.
+const namesSyncLimit = 4 * time.Second
+
+// withholdDeleted takes back the events of a topic that may have had a namesake when the request arrived.
+func (c *conn) withholdDeleted(r *request, f *fetchCall) {
+	if f.foundBytes() == 0 {
+		return
+	}
+	known := c.server.cfg.Topics.KnowsNames(r.arrived) // before the finder takes the topics
+	finder := c.server.topicFinder(c.working, c.readable)
+	if !known {
+		finder.syncWithin(namesSyncLimit)
+	}
+	for i := range f.wants {
+		switch w := &f.wants[i]; {
+		case w.Err != nil || len(w.Batches) == 0:
+		case finder.stale != nil:
+			w.Err = finder.stale
+		case !finder.set.Gone(w.Topic.ID):
+		case f.byID:
+			w.Err = errUnknownTopicID
+		default:
+			w.Err = topic.ErrNotFound
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package topic
 
 import (
+	"errors"
 	"sync"
 	"time"
 )
@@ -24,11 +25,16 @@ func (s *sightings) note(name string) {
 	s.newer[name] = time.Now()
 }
 
-func (s *sightings) since(name string, moment time.Time) bool {
+func (s *sightings) last(name string) time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.newer[name].After(moment) || s.older[name].After(moment)
+	if at, known := s.newer[name]; known {
+		return at
+	}
+	return s.older[name]
 }
+
+func (s *sightings) since(name string, moment time.Time) bool { return s.last(name).After(moment) }
 
 // noteDeletions takes in the topics that one set has and the next lacks.
 func (r *Registry) noteDeletions(before, after *Set) {
@@ -57,4 +63,21 @@ func (r *Registry) DeletedSince(name string, moment time.Time) bool {
 // ChangedSince is DeletedSince for a topic that was made or changed, too.
 func (r *Registry) ChangedSince(name string, moment time.Time) bool {
 	return r.DeletedSince(name, moment) || r.writes.since(name, moment)
+}
+
+// nameRest is how long a deleted topic's name is not given to another. So a node that has
+// read the topics within that time needs no read to know that no name has changed hands.
+const nameRest = time.Second
+
+var errResting = errors.New("a topic of that name has only just been deleted")
+
+// restLeft returns how long a topic of that name cannot be made yet, if that is positive.
+func (r *Registry) restLeft(name string) time.Duration {
+	return time.Until(r.deletions.last(name).Add(nameRest))
+}
+
+// KnowsNames reports whether no topic of Current can have had a namesake by that moment.
+func (r *Registry) KnowsNames(moment time.Time) bool {
+	confirmed := r.confirmed.Load()
+	return confirmed != nil && moment.Sub(*confirmed) < nameRest
 }

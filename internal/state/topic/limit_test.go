@@ -32,8 +32,8 @@ func TestOneUserMovesTheGuardOnlySoOften(t *testing.T) {
 		churn := func(user string) time.Duration {
 			ctx := limit.For(t.Context(), limit.Client{User: user})
 			began := time.Now()
-			for range 40 {
-				topic, err := r.Create(ctx, Spec{Name: "a", Partitions: 1})
+			for i := range 40 {
+				topic, err := r.Create(ctx, Spec{Name: fmt.Sprint(user, i), Partitions: 1})
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -17,28 +17,30 @@ var alike = rapid.StringMatching(`[aA][._-]b([_-][23])?`)
 
 func TestANameMeansOneTopicForAsLongAsThatExists(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		_, nodes := twoRegistries()
-		r := nodes[0]
-		for range 12 {
-			name := alike.Draw(t, "name")
-			switch _, err := r.Create(ctx, Spec{Name: name, Partitions: 1}); {
-			case errors.Is(err, ErrExists):
-				must(0, r.Delete(ctx, r.Current().ByName(name).ID))
-			case err != nil && !errors.Is(err, ErrInvalidName):
-				t.Fatal(err)
-			}
+		rapid.SyncTest(t, func(t *rapid.T) {
+			_, nodes := twoRegistries()
+			r := nodes[0]
+			for range 12 {
+				name := alike.Draw(t, "name")
+				switch _, err := r.Create(ctx, Spec{Name: name, Partitions: 1}); {
+				case errors.Is(err, ErrExists):
+					must(0, r.Delete(ctx, r.Current().ByName(name).ID))
+				case err != nil && !errors.Is(err, ErrInvalidName):
+					t.Fatal(err)
+				}
 
-			set, meant := r.Current(), map[string]*Topic{}
-			for _, topic := range set.All() {
-				for _, name := range []string{topic.Name, topic.Table} {
-					other := meant[strings.ToLower(name)]
-					if set.ByTable(name) != topic || other != nil && other != topic {
-						t.Fatalf("%s does not mean %s alone", name, topic.Name)
+				set, meant := r.Current(), map[string]*Topic{}
+				for _, topic := range set.All() {
+					for _, name := range []string{topic.Name, topic.Table} {
+						other := meant[strings.ToLower(name)]
+						if set.ByTable(name) != topic || other != nil && other != topic {
+							t.Fatalf("%s does not mean %s alone", name, topic.Name)
+						}
+						meant[strings.ToLower(name)] = topic
 					}
-					meant[strings.ToLower(name)] = topic
 				}
 			}
-		}
+		})
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
@@ -46,6 +47,7 @@ type Registry struct {
 
 	deletions, writes sightings
 	guardMoved        atomic.Pointer[time.Time] // when this node last saw it move, if ever
+	confirmed         atomic.Pointer[time.Time] // when a Sync began that has succeeded
 	// roundTrips are how long the last changes took to read the catalog. The turn guards them.
 	roundTrips []time.Duration
 }
@@ -80,7 +82,14 @@ func (r *Registry) Current() *Set { return r.current.Load() }
 
 // Sync brings Current up to the moment of the call. It costs one small read,
 // shared with other callers.
-func (r *Registry) Sync(ctx context.Context) error { return r.mirror.Sync(ctx) }
+func (r *Registry) Sync(ctx context.Context) error {
+	began := time.Now()
+	err := r.mirror.Sync(ctx)
+	if err == nil {
+		r.confirmed.Store(&began)
+	}
+	return err
+}
 
 // SyncTo is Sync for a caller that has read SentinelKey along with other keys. It
 // reads nothing unless the topics have changed.
@@ -100,9 +109,12 @@ func (r *Registry) Create(ctx context.Context, spec Spec) (*Topic, error) {
 	user := limit.ClientOf(ctx).User
 	t.User = user
 	admit := r.admission(user, spec.Name)
-	return t, r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {
+	plan := func(s *Set, free *Cell) ([]catalog.Op, error) {
 		if err := s.CheckName(spec.Name); err != nil {
 			return nil, err
+		}
+		if r.restLeft(spec.Name) > 0 {
+			return nil, errResting
 		}
 		t.Table, t.Spans = s.tableName(spec.Name), make([]Span, 1)
 		// This also keeps a new topic from overwriting one that cannot be read.
@@ -114,7 +126,15 @@ func (r *Registry) Create(ctx context.Context, spec Spec) (*Topic, error) {
 		}
 		t.Spans[0], *free = allocate(*free, spec.Partitions, true)
 		return []catalog.Op{put(t)}, nil
-	})
+	}
+	for {
+		if err := r.change(ctx, plan); !errors.Is(err, errResting) {
+			return t, err
+		}
+		if err := backoff.Sleep(ctx, r.restLeft(spec.Name)); err != nil {
+			return t, err
+		}
+	}
 }
 
 // An admission refuses more topics and partitions than there is room for in s.
@@ -255,7 +275,7 @@ func (r *Registry) change(ctx context.Context, plan func(s *Set, free *Cell) ([]
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxBackoff) {
+	for pause := time.Millisecond; ; pause = min(2*pause, maxBackoff) {
 		began := time.Now()
 		if err := r.Sync(ctx); err != nil {
 			return err
@@ -281,6 +301,6 @@ func (r *Registry) change(ctx context.Context, plan func(s *Set, free *Cell) ([]
 		if !errors.Is(err, catalog.ErrConflict) {
 			return err
 		}
-		time.Sleep(rand.N(backoff))
+		time.Sleep(rand.N(pause))
 	}
 }

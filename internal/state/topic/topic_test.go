@@ -36,55 +36,57 @@ func twoRegistries() (catalog.Catalog, [2]*Registry) {
 
 func TestAPartitionKeepsASlotThatNoOtherEverGets(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		_, nodes := twoRegistries()
-		type partition struct {
-			topic ID
-			index int32
-		}
-		owners, cells := map[Cell]partition{}, map[partition]Cell{}
-		dead := map[lane.ID]bool{}
-		count := rapid.Int32Range(1, 45)
-		t.Repeat(map[string]func(*rapid.T){
-			"change": func(t *rapid.T) {
-				r := nodes[rapid.IntRange(0, 1).Draw(t, "node")]
-				name := fmt.Sprint("t", rapid.IntRange(0, 5).Draw(t, "name"))
-				if _, err := r.Create(ctx, Spec{Name: name, Partitions: count.Draw(t, "partitions")}); errors.Is(err, ErrExists) {
-					if old := r.Current().ByName(name); rapid.Bool().Draw(t, "grow") {
-						must(0, r.Grow(ctx, old.ID, old.Partitions+count.Draw(t, "more")))
-					} else {
-						must(0, r.Delete(ctx, old.ID))
-					}
-				}
-			},
-			"": func(t *rapid.T) {
-				must(0, nodes[0].Sync(ctx))
-				set := nodes[0].Current()
-				for _, topic := range set.All() {
-					next, previous := int32(0), -1
-					for _, share := range topic.Shares() {
-						if int(share.Lane) <= previous || dead[share.Lane] || set.Vacated(share.Lane)&share.Slots() != 0 {
-							t.Fatalf("%s is in lane %d twice, or it is taken for dead", topic.Name, share.Lane)
+		rapid.SyncTest(t, func(t *rapid.T) {
+			_, nodes := twoRegistries()
+			type partition struct {
+				topic ID
+				index int32
+			}
+			owners, cells := map[Cell]partition{}, map[partition]Cell{}
+			dead := map[lane.ID]bool{}
+			count := rapid.Int32Range(1, 45)
+			t.Repeat(map[string]func(*rapid.T){
+				"change": func(t *rapid.T) {
+					r := nodes[rapid.IntRange(0, 1).Draw(t, "node")]
+					name := fmt.Sprint("t", rapid.IntRange(0, 5).Draw(t, "name"))
+					if _, err := r.Create(ctx, Spec{Name: name, Partitions: count.Draw(t, "partitions")}); errors.Is(err, ErrExists) {
+						if old := r.Current().ByName(name); rapid.Bool().Draw(t, "grow") {
+							must(0, r.Grow(ctx, old.ID, old.Partitions+count.Draw(t, "more")))
+						} else {
+							must(0, r.Delete(ctx, old.ID))
 						}
-						previous = int(share.Lane)
-						for index, slot := range share.Partitions() {
-							p, cell := partition{topic.ID, index}, Cell(share.Lane)*lane.Slots+Cell(slot)
-							id, placed := topic.Place(index)
-							owner, used := owners[cell]
-							before, known := cells[p]
-							if index != next || id != share.Lane || placed != slot || used && owner != p || known && before != cell {
-								t.Fatalf("partition %d of %s is misplaced", index, topic.Name)
+					}
+				},
+				"": func(t *rapid.T) {
+					must(0, nodes[0].Sync(ctx))
+					set := nodes[0].Current()
+					for _, topic := range set.All() {
+						next, previous := int32(0), -1
+						for _, share := range topic.Shares() {
+							if int(share.Lane) <= previous || dead[share.Lane] || set.Vacated(share.Lane)&share.Slots() != 0 {
+								t.Fatalf("%s is in lane %d twice, or it is taken for dead", topic.Name, share.Lane)
 							}
-							owners[cell], cells[p], next = p, cell, next+1
+							previous = int(share.Lane)
+							for index, slot := range share.Partitions() {
+								p, cell := partition{topic.ID, index}, Cell(share.Lane)*lane.Slots+Cell(slot)
+								id, placed := topic.Place(index)
+								owner, used := owners[cell]
+								before, known := cells[p]
+								if index != next || id != share.Lane || placed != slot || used && owner != p || known && before != cell {
+									t.Fatalf("partition %d of %s is misplaced", index, topic.Name)
+								}
+								owners[cell], cells[p], next = p, cell, next+1
+							}
+						}
+						if next != topic.Partitions {
+							t.Fatalf("%s has shares for %d partitions", topic.Name, next)
 						}
 					}
-					if next != topic.Partitions {
-						t.Fatalf("%s has shares for %d partitions", topic.Name, next)
+					for id := range set.Lanes() {
+						dead[id] = dead[id] || set.Dead(id)
 					}
-				}
-				for id := range set.Lanes() {
-					dead[id] = dead[id] || set.Dead(id)
-				}
-			},
+				},
+			})
 		})
 	})
 }
