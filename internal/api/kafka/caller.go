@@ -37,13 +37,16 @@ func (who caller) named(clientID string) *caller {
 	who.replaysOnSpares = false
 	who.quotas, who.limits = nil, nil
 	for word := range strings.FieldsFuncSeq(clientID, func(r rune) bool { return r == ',' || r == ';' || r == ' ' }) {
-		switch name, value, _ := strings.Cut(word, "="); name {
+		name, value, _ := strings.Cut(word, "=")
+		// A framework may have appended to the id, after a hyphen. For zones, see route.Table.ZoneOf.
+		bare, _, _ := strings.Cut(value, "-")
+		switch name {
 		case "zone", "zone_id", "ws_az", "diskless_az", "diskless_rack_id": // ours, and other systems' words for it
 			who.zone = value
 		case "replay":
-			who.replaysOnSpares = value == "spares"
+			who.replaysOnSpares = bare == "spares"
 		case "connections":
-			if n, err := strconv.Atoi(value); err == nil && n > 1 {
+			if n, err := strconv.Atoi(bare); err == nil && n > 1 {
 				who.connections = int32(min(n, maxConnectionsPerBroker))
 			}
 		}

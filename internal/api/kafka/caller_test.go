@@ -1,11 +1,14 @@
 package kafka
 
 import (
+	"log/slog"
+	"sync"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
 func TestClientIDCarriesWishes(t *testing.T) {
@@ -14,6 +17,8 @@ func TestClientIDCarriesWishes(t *testing.T) {
 		"myzone=a,connections=x":        {},
 		"billing,zone=a,connections=3":  {zone: "a", connections: 3},
 		"ws_az=b connections=999999999": {zone: "b", connections: maxConnectionsPerBroker},
+		"connections=3-StreamThread-1":  {connections: 3},
+		"replay=spares-StreamThread-1":  {replaysOnSpares: true},
 		"connections=-4;zone_id=c":      {zone: "c"},
 	} {
 		want.clientID = id
@@ -43,4 +48,24 @@ func TestClientThatAsksForConnectionsIsShownMoreBrokers(t *testing.T) {
 	plain := ask[*kmsg.MetadataResponse](f.dial(), req)
 	expect(t, "another client's brokers", len(plain.Brokers), 1)
 	expect(t, "another client's leader", plain.Topics[0].Partitions[1].Leader, 7)
+}
+
+func TestKafkaStreamsKeepsToTheZoneInItsClientID(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	brokers := []route.Broker{f.cfg.Router.Self(), {ID: 8, Zone: "a-1"}, {ID: 9, Zone: "b"}}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, b := range brokers {
+		router := route.New(route.Config{Catalog: f.catalog, Cluster: f.member, Topics: f.others, Self: b, Logger: slog.New(slog.DiscardHandler)})
+		running.Go(func() { router.Run(t.Context()) })
+	}
+	f.await("all brokers are listed", func() bool {
+		return f.cfg.Router.Sync(t.Context()) == nil && len(f.cfg.Router.Current().Brokers) == len(brokers)
+	})
+	for _, b := range brokers {
+		id := "billing,zone=" + b.Zone + "-StreamThread-1-producer"
+		reply := ask[*kmsg.MetadataResponse](f.dialAs(id), metadataFor(12, "t"))
+		expect(t, "the leader for "+id, reply.Topics[0].Partitions[0].Leader, b.ID)
+	}
 }

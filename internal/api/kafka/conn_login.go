@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/access"
 )
 
@@ -66,10 +67,12 @@ func (c *conn) logIn(draining context.Context) error {
 	if s.strangers.add(c.who.host, 1) > max(1, cap(s.places)/strangersShare) {
 		return dropCrowded
 	}
-	ctx, cancel := context.WithTimeout(draining, loginLimit)
+	ctx, cancel := context.WithCancel(draining)
 	defer cancel()
+	talk := &sasl{timeout: time.AfterFunc(loginLimit, cancel)}
+	defer talk.timeout.Stop()
 	spare := context.AfterFunc(ctx, c.abort)
-	err := c.converse(ctx, known)
+	err := c.converse(ctx, talk, known)
 	switch late := !spare() && draining.Err() == nil; {
 	case c.sealed != nil && c.sealed.heard == 0: // a health check, and not worth a report
 		return io.EOF
@@ -80,7 +83,7 @@ func (c *conn) logIn(draining context.Context) error {
 }
 
 // converse calls known before it tells a client that it is logged in, since the client may then open its next connection.
-func (c *conn) converse(ctx context.Context, known func()) error {
+func (c *conn) converse(ctx context.Context, talk *sasl, known func()) error {
 	if c.sealed != nil {
 		if err := c.sealed.Handshake(); err != nil {
 			return fmt.Errorf("%w: %v", dropHandshake, err)
@@ -95,7 +98,6 @@ func (c *conn) converse(ctx context.Context, known func()) error {
 	user := *c.who
 	user.isUser = true
 	c.who = &user
-	var talk sasl
 	for range maxLoginRequests {
 		frame, err := c.readSmallFrame()
 		if err != nil {
@@ -103,9 +105,9 @@ func (c *conn) converse(ctx context.Context, known func()) error {
 		}
 		c.out = encoders.Get().(*encoder)
 		if talk.bare {
-			err = c.answerBareToken(ctx, &talk, frame)
+			err = c.answerBareToken(ctx, talk, frame)
 		} else {
-			err = c.answerStranger(ctx, &talk, frame)
+			err = c.answerStranger(ctx, talk, frame)
 		}
 		if c.login != nil {
 			known()
@@ -172,7 +174,11 @@ func (c *conn) answerStranger(ctx context.Context, talk *sasl, frame []byte) (er
 // watchLogin closes the connection as soon as its login is no longer good. If the connection may have
 // ended the login itself, it first gets a moment to say so. No other request is carried out meanwhile: see begin.
 func (c *conn) watchLogin() {
-	if err := c.login.Wait(c.writing, nil); c.writing.Err() == nil {
+	err := c.login.Wait(c.writing, nil)
+	for c.keepsWaiting(err) && backoff.Sleep(c.writing, unsurePoll) == nil {
+		err = c.login.Wait(c.writing, nil)
+	}
+	if c.writing.Err() == nil {
 		c.report(loginOver(err))
 		select {
 		case c.changingUsers <- struct{}{}:
@@ -185,7 +191,11 @@ func (c *conn) watchLogin() {
 
 // authorised returns who with the rights of this moment.
 func (c *conn) authorised(who *caller) (*caller, error) {
-	rights, err := c.login.Rights()
+	var rights *access.Rights
+	err := c.untilSure(c.working, func() (err error) {
+		rights, err = c.login.Rights()
+		return err
+	})
 	if err != nil {
 		return who, loginOver(err)
 	}

@@ -62,7 +62,7 @@ func (c *conn) answer(r *request, out *encoder, start codec.Mark) error {
 		if warrant == nil || r.api.isReceipt || warrant.Check() == nil {
 			return nil
 		}
-		if err := warrant.Renew(); err != nil {
+		if err := c.untilSure(c.working, warrant.Renew); err != nil {
 			return loginOver(err)
 		}
 		r.offsets = nil

@@ -70,7 +70,7 @@ func (m *metrics) failed(r *request, err error) {
 
 // zoneBytes returns the counter for a caller's traffic.
 func (s *Server) zoneBytes(who *caller) *prometheus.Counter {
-	switch who.zone {
+	switch s.cfg.Router.Current().ZoneOf(who.zone) {
 	case "":
 		return &s.metrics.noZoneBytes
 	case s.cfg.Router.Self().Zone:

@@ -6,13 +6,15 @@ package kafka
 //     password against the user's SCRAM credential.
 //   - A connection logs in once. It has no lifetime, but ends with its credential.
 //   - A broker that cannot check a password closes the connection without a reply,
-//     because clients take any refusal as final.
+//     because clients take any refusal as final. Some are kept waiting first (conn_unsure.go).
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -28,6 +30,9 @@ type sasl struct {
 	step func(context.Context, []byte) ([]byte, *access.Session, error)
 	// bare: after version 0 of the handshake, tokens travel in frames of their own.
 	bare bool
+	// timeout ends a login that takes too long. It is put off at most once.
+	timeout *time.Timer
+	putOff  sync.Once
 }
 
 func (c *conn) handshake(talk *sasl, r *request) (kmsg.Response, error) {
@@ -69,7 +74,14 @@ func (c *conn) plainStep(ctx context.Context, token []byte) ([]byte, *access.Ses
 // advance takes one token. Its error never says what the client sent, since
 // people type passwords where names belong.
 func (c *conn) advance(ctx context.Context, talk *sasl, token []byte) (reply []byte, err error) {
-	switch reply, c.login, err = talk.step(ctx, token); {
+	err = c.untilSure(ctx, func() (err error) {
+		reply, c.login, err = talk.step(ctx, token)
+		if c.keepsWaiting(err) {
+			talk.putOff.Do(func() { talk.timeout.Reset(unsureLimit) })
+		}
+		return err
+	})
+	switch {
 	case errors.Is(err, access.ErrDenied):
 		return nil, dropDenied
 	case err != nil:

@@ -25,7 +25,9 @@ type Viewpoint struct {
 }
 
 // From returns the Viewpoint of a zone, which is empty for clients that name none.
-func (r *Router) From(zone string) Viewpoint { return Viewpoint{router: r, zone: zone} }
+func (r *Router) From(zone string) Viewpoint {
+	return Viewpoint{router: r, zone: r.Current().ZoneOf(zone)}
+}
 
 // Astray returns v for a client that may come here for lanes which were never routed here.
 // For it, a lane has left only if this Router has seen it leave.

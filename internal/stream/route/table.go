@@ -1,8 +1,10 @@
 package route
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -104,10 +106,25 @@ func (t *Table) Others() *Table {
 // InZone returns the routing that keeps every lane in a zone, or t if the zone
 // has no broker. Groups are not kept there: all members need the same broker.
 func (t *Table) InZone(zone string) *Table {
-	if table := t.zones[zone]; table != nil {
+	if table := t.zones[t.ZoneOf(zone)]; table != nil {
 		return table()
 	}
 	return t
+}
+
+// ZoneOf returns the zone that a client means by a name. Frameworks append to a client's id, after a hyphen,
+// so it is the longest of the brokers' zones that the name begins with. If there is none, it is the name itself.
+func (t *Table) ZoneOf(name string) string {
+	if name == anyZone || t.zones[name] != nil {
+		return name
+	}
+	longest := ""
+	for zone := range t.zones {
+		if rest, ok := strings.CutPrefix(name, zone); ok && strings.HasPrefix(rest, "-") && len(zone) > len(longest) {
+			longest = zone
+		}
+	}
+	return cmp.Or(longest, name)
 }
 
 // Lane returns the broker for all of a lane's partitions.

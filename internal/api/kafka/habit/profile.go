@@ -58,6 +58,8 @@ type Profile struct {
 	// OutlivesReplicas: it goes back to the leader when its preferred read replica fails. Another
 	// might stay with that for as long as it trusts the hint, which can be half an hour.
 	OutlivesReplicas bool
+	// FailsAtHangUps: its consumer ends if two connections in a row are closed, but outlives any wait.
+	FailsAtHangUps bool
 	// HidesAuthorizationMessages: it drops the message of an authorization error, and blames the ACLs.
 	HidesAuthorizationMessages bool
 	// AsksForOffsetsAgainAfter, if set, is what to say when its OffsetFetch cannot be answered just now. After
@@ -112,7 +114,7 @@ func profileOf(name, version string) Profile {
 	case sarama:
 		return Profile{mayRestamp: true, isSarama: true, followsController: true}
 	case kafkaPython:
-		return Profile{KeepsRepeatedGroups: true, followsController: true}
+		return Profile{KeepsRepeatedGroups: true, FailsAtHangUps: true, followsController: true}
 	case tarnsTools:
 		return Profile{IgnoresMetadata: true}
 	}
