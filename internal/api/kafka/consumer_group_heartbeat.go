@@ -39,7 +39,7 @@ func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *k
 		Rack:             req.RackID, Pattern: req.SubscribedTopicRegex, Assignor: req.ServerAssignor,
 		Topics: req.SubscribedTopicNames,
 		Rights: who.rights,
-		Retell: !who.rights.Super() && who.groups.toldUnder != who.rights,
+		Retell: who.groups.client.Profile().MissesAssignments || !who.rights.Super() && who.groups.toldUnder != who.rights,
 	}
 	if req.Topics != nil {
 		owned := map[topic.ID][]int32{}

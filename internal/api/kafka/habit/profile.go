@@ -58,6 +58,8 @@ type Profile struct {
 	// OutlivesReplicas: it goes back to the leader when its preferred read replica fails. Another
 	// might stay with that for as long as it trusts the hint, which can be half an hour.
 	OutlivesReplicas bool
+	// MissesAssignments: after a heartbeat of KIP-848 has timed out, it does not ask for what the reply may have had.
+	MissesAssignments bool
 	// FailsAtHangUps: its consumer ends if two connections in a row are closed, but outlives any wait.
 	FailsAtHangUps bool
 	// HidesAuthorizationMessages: it drops the message of an authorization error, and blames the ACLs.
@@ -123,6 +125,7 @@ func profileOf(name, version string) Profile {
 	// retries a storage error. Before 1.4 it gave no name, so a lower version is its binding's.
 	failsOnStorageErrors := librdkafkaSince(name, version, 1, 4) && !librdkafkaSince(name, version, 1, 6)
 	p := Profile{CountsOnlyStorageErrors: !failsOnStorageErrors, KeepsRepeatedGroups: true, AsksForOffsetsAgainAfter: kerr.CoordinatorLoadInProgress}
+	p.MissesAssignments = true
 	p.ShrugsOffLostPartitions = librdkafkaSince(name, version, 0, 0)
 	if librdkafkaSince(name, version, 1, 6) {
 		// Only this one also makes it look for another coordinator, but other libraries may not know it here.
