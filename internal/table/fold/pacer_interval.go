@@ -43,6 +43,9 @@ func (p interval) due(t *topic.Topic, topics int, now time.Duration) bool {
 		longest := min((lag*9/10 - commitAllowance).Truncate(Period), p.fill)
 		// A file can only expire whole, so its span is how late retention can be.
 		longest = min(longest, (t.Config.Retention() / 4).Truncate(Period))
+		if t.Config.Compacts() { // which sees only what is folded
+			longest = min(longest, (t.Config.MaxCompactionLag() / 2).Truncate(Period))
+		}
 		every = max(every, longest)
 	}
 	return now.Truncate(every) > p.servedAt

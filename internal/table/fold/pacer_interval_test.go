@@ -39,3 +39,13 @@ func TestRoundsInAnHour(t *testing.T) {
 		}
 	}
 }
+
+// Compaction sees only what is folded.
+func TestALongTableLagGivesWayToTheMaximumCompactionLag(t *testing.T) {
+	for policy, want := range map[string]bool{topic.PolicyCompact: true, topic.PolicyDelete: false} {
+		config := topic.Config{topic.CleanupPolicy: policy, topic.MaxCompactionLagMs: "30000", topic.TableLagMs: "900000"}
+		if got := (interval{fill: time.Hour}).due(&topic.Topic{Partitions: 1, Spans: []topic.Span{{Count: 1}}, Config: config}, 1, 20*time.Second); got != want {
+			t.Errorf("with the policy %s, a fold is due after 20 s: %v", policy, got)
+		}
+	}
+}
