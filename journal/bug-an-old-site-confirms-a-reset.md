@@ -10,6 +10,6 @@
 
 **Test.** `TestAnOldSiteConfirmsNoResetAndTellsNoOffset`.
 
-**Cost.** After 5 s without the store these are errors that clients retry, so no consumer starts. On a broker that writes nothing, one such answer in 5 s takes a GET longer.
+**Cost.** After 5 s without the store these are errors that clients retry, so no consumer starts. librdkafka, kafka-python and KafkaJS, started in an outage of a minute, all read on after it; KafkaJS restarted its consumer by itself. On a broker that writes nothing, one such answer in 5 s takes a GET longer.
 
 **What remains.** Metadata and the registry: `TestAnOldSiteCallsNoTopicUnknown`. They could be put under the lease as well. That was not built: every outage of the store would then take all clients' routes and schemas.
