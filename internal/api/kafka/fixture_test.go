@@ -167,6 +167,8 @@ func (l *fakeLog) Submit(r *ingest.Request) {
 		b := &r.Batches[i]
 		if b.Err == nil && l.judge != nil {
 			b.Offset, b.Err = 99, l.judge(b)
+		} else if b.Err == nil {
+			b.Err = b.Unfit
 		}
 		if b.Err == nil {
 			key, end := l.partition(b.Topic, b.Partition)

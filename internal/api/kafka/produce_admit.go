@@ -148,10 +148,23 @@ func (p *produceCall) place(finder *topicFinder) {
 			}
 			b.Topic = t
 			if len(b.Records) > maxBytes {
-				b.Err = fmt.Errorf("%w: it has %d bytes, and by the topic's %s may have %d",
-					record.ErrTooLarge, len(b.Records), topic.MaxMessageBytes, maxBytes)
+				origin, ok := record.OriginOf(b.Records)
+				refuseUnlessStored(b, ok && origin.Producer >= 0, fmt.Errorf("%w: it has %d bytes, and by the topic's %s may have %d",
+					record.ErrTooLarge, len(b.Records), topic.MaxMessageBytes, maxBytes))
 			}
 		}
+	}
+}
+
+// refuseUnlessStored applies one of a topic's rules, if it is broken. Those change, and time passes, so an earlier attempt
+// may have been stored. Only its lane can tell, so a batch that has sequence numbers goes there all the same.
+func refuseUnlessStored(b *ingest.Batch, sequenced bool, broken error) {
+	switch {
+	case broken == nil || b.Unfit != nil:
+	case sequenced:
+		b.Unfit = broken
+	default:
+		b.Err = broken
 	}
 }
 
@@ -160,7 +173,7 @@ func (p *produceCall) refuseKeyless() {
 	for i := range p.Batches {
 		b := &p.Batches[i]
 		if b.Err == nil && b.Keyless && b.Topic.Config.Compacts() {
-			b.Err = errKeyless
+			refuseUnlessStored(b, b.Producer != record.NoProducer, errKeyless)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
@@ -105,4 +106,19 @@ func TestABatchSaysWhoseItIsAndWhetherThatUserMayRead(t *testing.T) {
 	expect(t, "whether bob may only write", first.WriteOnly, false)
 	s.add(bobs(access.Deny, access.Read, access.Topic("t")))
 	s.await("bob may only write", func() bool { return send().WriteOnly })
+}
+
+func TestATopicsRulesDoNotRefuseTheRetryOfAStoredBatch(t *testing.T) {
+	for refused, config := range map[*kerr.Error]topic.Config{
+		kerr.InvalidTimestamp: {"message.timestamp.before.max.ms": "1000"},
+		kerr.InvalidRecord:    {topic.CleanupPolicy: "compact"},
+		kerr.MessageTooLarge:  {topic.MaxMessageBytes: "10"},
+	} {
+		f := newFixture(t)
+		f.topic = must(f.cfg.Topics.Create(t.Context(), topic.Spec{Name: "strict", Partitions: 1, Config: config}))
+		c := f.dial()
+		expect(t, "a new batch", produced(ask[kmsg.Response](c, f.sequenced(0, -1)))[0].ErrorCode, refused.Code)
+		f.log.locked(func() { f.log.judge = func(*ingest.Batch) error { return nil } })
+		expect(t, "a stored one", produced(ask[kmsg.Response](c, f.sequenced(0, -1)))[0].ErrorCode, 0)
+	}
 }

@@ -53,7 +53,7 @@ func (p *produceCall) applyTimestampRules(nowMs int64) {
 			b.Restamping = ingest.StampedByBroker
 			b.Err = b.Stamp(nowMs)
 		} else {
-			b.Err = rule.check(&b.Batch)
+			refuseUnlessStored(b, b.Producer != record.NoProducer, rule.check(&b.Batch))
 		}
 	}
 }

@@ -30,7 +30,7 @@ type Batch struct {
 	Epoch        int16
 	Fingerprint  record.Fingerprint // zero in the entries of releases that took none
 	Slot         Slot
-	// Withdrawn refuses the batch, although it is in the block.
+	// Withdrawn refuses the batch, although it is in the block. If its numbers have been used, it is told so instead.
 	Withdrawn bool
 	// Resumes says that the producer will send no earlier batch. If the slot does not know
 	// the producer, it then starts at this batch's sequence number.
@@ -235,10 +235,10 @@ func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
 // decide judges b, and if it is accepted remembers that it began at offset.
 // The Outcome is for a batch that is not.
 func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verdict, Outcome) {
-	if b.Withdrawn {
-		return refuse, refused(ErrWithdrawn)
-	}
 	if b.Producer == record.NoProducer {
+		if b.Withdrawn {
+			return refuse, refused(ErrWithdrawn)
+		}
 		return extend, Outcome{}
 	}
 
@@ -264,6 +264,9 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	idle := !hot || d.clock.BusyMs-producer.last.BusyMs >= IdleAfter.Milliseconds() || forgettable(producer.last.TimeMs, d.clock.TimeMs)
 	returning := idle && !d.returned[b.Producer]
 	v, outcome := p.judge(b)
+	if b.Withdrawn && v != repeat && !errors.Is(outcome.Err, ErrUsed) {
+		return refuse, refused(ErrWithdrawn)
+	}
 	if v == refuse && d.state.followsLoss(p, b) {
 		outcome = refused(ErrUnknownProducer)
 	}

@@ -86,10 +86,13 @@ func (w *Writer) answerBlock(running context.Context, o *offer, block *block, ou
 	for i, b := range block.batches {
 		outcome := &outcomes[i]
 		var err error
-		if outcome.Err == nil {
+		switch {
+		case outcome.Err == nil:
 			batches++
 			records += int(block.Batches[i].Count)
-		} else {
+		case b.Unfit != nil && errors.Is(outcome.Err, lane.ErrWithdrawn):
+			err = b.Unfit
+		default:
 			err = w.refusal(o, block.lane, b.slot, outcome.Err)
 		}
 

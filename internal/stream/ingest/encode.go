@@ -158,7 +158,7 @@ func (k *block) build(dst []byte) *segment.Block {
 			k.Batches[i] = lane.Batch{
 				Producer: b.Producer, Epoch: b.Epoch, Sequence: b.Sequence,
 				Count: b.Count, MaxTimestamp: b.MaxTimestamp, Slot: b.slot,
-				Resumes: b.Resumes,
+				Resumes: b.Resumes, Withdrawn: b.Unfit != nil,
 			}
 		}
 		built.Data = builder.Finish()

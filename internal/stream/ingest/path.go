@@ -68,6 +68,8 @@ type Batch struct {
 	Resumes bool
 	// Restamping is how the producer may change the timestamps of a retry. See retry.go.
 	Restamping Restamping
+	// Unfit, if set, is why a batch with a producer may not be stored. That is its result, unless it is a retry.
+	Unfit error
 	// WriteOnly says that the Author may not read the topic, so no answer may depend on others' events.
 	WriteOnly bool
 	Author    record.Author

@@ -213,7 +213,7 @@ func (t *tenure) claim(o *offer, nowMs int64, unapproving bool) error {
 		t.s.memory.ration(l, &block)
 		entries[i] = tentative.Sequence(l.state, &block, o.blocks[i].recalled(l), nowMs, outcomes)
 		for j, err := range refusals {
-			outcomes[j].Err = err
+			outcomes[j] = lane.Outcome{Offset: -1, Err: err}
 		}
 		t.noteHeld(l, outcomes)
 	}
