@@ -89,3 +89,5 @@ One more run had small sockets alone, beside 240 other nodes that stopped it for
 - **Still open.** At 30,000 a broker with twice a peer's events had uploads of 289 ms against 116, and was avoided, before anybody waited for it. Excusing every broker whose traffic is a little above its usual would also excuse sick ones, and was not tried.
 - **Full cores, in the model.** With 2.5 s of memory and four times the cost for older events, goodput is 21 to 62% in nearly every overload. The limit comes some twenty seconds after the overload, when consumers have left memory.
   Cutting while they catch up, a lower floor, and cutting in every round all left the first 50 s under 65%. The limit has to come sooner, perhaps from the age of what consumers read beside the age of the memory.
+- **A limit that comes sooner.** Setting it from 0.5 s, and not 3, gave that model 94 to 97% in all six overloads. Doing so only once a consumer is a second behind gave 21 to 96%, and held producers back on a store that is merely slow.
+  Doing so only while the broker waits for processors [showed no gain on real processes](bug-large-cluster-collapses-without-processors.md), in one noisy run of 20 brokers. It was not tried on the eight that show the bug, and is not in the code.

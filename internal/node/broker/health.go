@@ -33,7 +33,7 @@ func (p *parts) addHealth(ctx context.Context) error {
 	}
 	p.health = health.New(health.Config{
 		Role: string(nodestats.Broker), Self: self, Catalog: p.catalog, Cluster: p.member, Nodes: p.runningBrokers, Busy: p.writers,
-		Full: p.intake.Strained, Activity: p.activity, Gauges: gauges, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Full: p.intake.Strained, Overwhelmed: p.router.Overwhelmed, Activity: p.activity, Gauges: gauges, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		OnChange: func(standings *health.Standings) {
 			p.router.SetShares(
 				func(id int32) int { return standings.Share(nameOf(id)) },

@@ -150,13 +150,14 @@ func (p *parts) openStream(ctx context.Context) error {
 		Catalog: p.member.Catalog(), Store: cfg.Store, Topics: p.topics, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2), ReplayBytesPerSecond: cfg.ReplayBytesPerSecond,
 		ConfirmEpoch:  p.member.ConfirmEpoch,
+		Overloaded:    func() bool { return p.router.Overwhelmed() },
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
 	p.addWritePath()
 	p.router = route.New(route.Config{
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,
-		Traffic: p.writer.Traffic, WriterEvents: cfg.WriterEvents, Busy: cfg.Busy, Full: p.intake.Full, Store: p.store, Dial: cfg.DialLookout,
-		Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Traffic: p.writer.Traffic, WriterEvents: cfg.WriterEvents, Busy: cfg.Busy, Full: p.intake.Full, Starved: p.activity.Starved,
+		Store: p.store, Dial: cfg.DialLookout, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		SyncShares: func(ctx context.Context) error { return p.health.Sync(ctx) },
 	})
 	if err := p.router.Await(ctx); err != nil {
@@ -257,7 +258,8 @@ func (p *parts) addHTTP() {
 		Catalog: p.catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: p.member, Topics: p.topics, Schemas: schemas, Now: cfg.Now,
 		LayoutRoom:  &fold.LayoutRoom{Catalog: p.catalog, Limits: cfg.Limits},
 		MemoryBytes: int64(cfg.share(3)), DelegateBytes: cfg.DelegateBytes, Helpers: p.helpers, Call: p.helperCalls.Call,
-		Showable: p.recorder.Showable, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Overloaded: p.router.Overwhelmed,
+		Showable:   p.recorder.Showable, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	p.routes = gate.New(gate.Config{Access: p.users, Now: cfg.Now, Registerer: cfg.Registerer})
 	planner := scanplan.New(snapshot.NewReader(cfg.Store, cfg.Engines.Bucket), int64(cfg.share(1)))

@@ -36,6 +36,7 @@ type condition struct {
 	hides              bool          // its probes of the store take no time
 	accuses            bool          // its pings of half the others take long
 	full               bool          // it holds its producers back
+	overwhelmed        bool          // it lacks processors, as many others do
 	throttled          bool          // its segments are a tenth of their usual size
 }
 
@@ -183,6 +184,7 @@ func (f *fleet) start(ctx context.Context, t *testing.T, running *sync.WaitGroup
 		Gauges: append(activity.Gauges(store, keys), Peers(dial)), Logger: slog.New(slog.DiscardHandler),
 		OnChange: func(*Standings) { f.moves.Add(1) },
 		Busy:     f.busy, Full: func() bool { return f.conditions[i].Load().full }, Registerer: metrics,
+		Overwhelmed: func() bool { return f.conditions[i].Load().overwhelmed },
 	})
 	f.monitors = append(f.monitors, m)
 	running.Go(func() { m.Run(ctx) })

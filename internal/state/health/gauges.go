@@ -28,6 +28,7 @@ const (
 	probeTimeout = 3 * time.Second
 	fewestProbes = 3
 	stallTick    = 60 * time.Millisecond
+	mostStall    = 100 * time.Millisecond
 	pingPeriod   = 500 * time.Millisecond
 )
 
@@ -51,10 +52,19 @@ func ownReading(delay time.Duration, known bool) []Reading {
 	return []Reading{{Delay: delay}}
 }
 
+// Starved reports whether the node's work has lately had to wait for a processor.
+func (a *Activity) Starved() bool {
+	if delay, known := a.stalls.mean(pauseSpan, mostStall); known {
+		return delay > cpuSignal.Floor
+	}
+	// It is idle, or so starved that it gets few readings.
+	third, _ := a.stalls.longest(pauseSpan, 3)
+	return third > mostStall
+}
+
 // Gauges returns those that any node can have: its waits for a processor, its
 // pauses, and its ways to the store and the catalog. Give it the two untimed.
 func (a *Activity) Gauges(store objstore.Store, from catalog.Reader) []Gauge {
-	const mostStall = 100 * time.Millisecond
 	cpu := Gauge{
 		Signal: cpuSignal,
 		Recent: func() (time.Duration, bool) { return a.stalls.mean(stallSpan, mostStall) },

@@ -57,6 +57,8 @@ type Config struct {
 	Busy func() map[string]bool
 	// Full, if set, reports whether this node is offered more than it takes.
 	Full func() bool
+	// Overwhelmed, if set, reports whether it lacks processors, as many others do.
+	Overwhelmed func() bool
 	// Activity times the node's ordinary work.
 	Activity *Activity
 	// Gauges are in the order of Policy.Signals.

@@ -77,5 +77,8 @@ func (m *Monitor) isCrowded(latest *news) bool {
 // do the same to any other node, so it needs help, and must not be avoided. A node that
 // has fallen sick is full too, but gets much less done than it did.
 func (m *Monitor) merelyFull() bool {
+	if m.cfg.Overwhelmed != nil && m.cfg.Overwhelmed() {
+		return true
+	}
 	return m.cfg.Full != nil && m.cfg.Full() && m.cfg.Activity.output.keepsUp()
 }

@@ -18,7 +18,10 @@ const (
 	maxPlans = 16
 	// maxPlanning bounds the plans in the making.
 	maxPlanning = 512
-	planLife    = 10 * time.Second
+	// That is for plans which wait for the store. Where they wait for a processor, so many would
+	// time out half made, be begun again, and hold up every commit meanwhile.
+	maxPlanningInOverload = 24
+	planLife              = 10 * time.Second
 )
 
 // A plan is the consecutive pieces of a partition from some offset, or the
@@ -75,7 +78,7 @@ func (p *planner) find(at place, offset record.Offset, now time.Time) *plan {
 func (p *planner) request(at place, offset record.Offset, previous *plan) {
 	p.mu.Lock()
 	plans := p.plans[at.claimant()]
-	if p.planning >= maxPlanning || slices.ContainsFunc(plans, func(other *plan) bool { return !other.made && other.offset == offset }) {
+	if p.planning >= p.mostPlanning() || slices.ContainsFunc(plans, func(other *plan) bool { return !other.made && other.offset == offset }) {
 		p.mu.Unlock()
 		return
 	}
@@ -105,6 +108,13 @@ func (p *planner) request(at place, offset record.Offset, previous *plan) {
 		p.mu.Unlock()
 		p.r.loaded.raise()
 	})
+}
+
+func (p *planner) mostPlanning() int {
+	if overloaded := p.r.cfg.Overloaded; overloaded != nil && overloaded() {
+		return maxPlanningInOverload
+	}
+	return maxPlanning
 }
 
 func (p *planner) drop(at place, old *plan) {

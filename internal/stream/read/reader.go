@@ -68,6 +68,8 @@ type Config struct {
 	// BesideAWriter reports whether this broker shares a network with one that
 	// writes. It then counts as busy. It may be nil.
 	BesideAWriter func() bool
+	// Overloaded reports whether this broker lacks processors, and no other can help. It may be nil.
+	Overloaded func() bool
 	// ConfirmEpoch must succeed before anybody is told that a partition has no later offset. It may be nil.
 	ConfirmEpoch func(context.Context) error
 }

@@ -134,6 +134,7 @@ func (r *Router) replan(ctx context.Context, p *planner) error {
 		return fmt.Errorf("reading the brokers' traffic: %w", err)
 	}
 	load, outdated := sumTraffic(t, reports.Ranges[0])
+	load.overloaded = r.news.Load().overloaded
 
 	var ops []catalog.Op
 	next, due := p.next(t, load, time.Now())
@@ -174,9 +175,10 @@ func (r *Router) logMoves(t *Table, next plan) {
 
 // A census is the sum of the brokers' reports.
 type census struct {
-	byZone map[string][]int32 // each lane's traffic at each zone's brokers, and at all
-	full   map[int32]traffic  // of each broker that is full
-	writes map[bandWriter]bool
+	byZone     map[string][]int32 // each lane's traffic at each zone's brokers, and at all
+	full       map[int32]traffic  // of each broker that is full
+	writes     map[bandWriter]bool
+	overloaded bool // see overload.go
 }
 
 // sumTraffic adds up the reports, and returns the keys of those that do not count.
@@ -224,6 +226,7 @@ func (p *planner) next(t *Table, c census, now time.Time) (_ plan, due bool) {
 	calm := outlook{settled: now.Sub(t.from.since) > settleTime, rested: now.Sub(p.moved) > restTime}
 	p.noteFull(c.full, now)
 	calm.anyFull = len(p.full) > 0
+	calm.overloaded = c.overloaded
 
 	gauges := map[string]*gauge{}
 	moves, shortHanded := false, false
@@ -252,7 +255,7 @@ func (p *planner) next(t *Table, c census, now time.Time) (_ plan, due bool) {
 		p.moved = now
 		return next, true
 	}
-	if calm.settled && calm.rested && len(p.full) == 0 && now.Sub(p.rehomed) >= stepTime {
+	if calm.settled && calm.rested && !calm.overloaded && len(p.full) == 0 && now.Sub(p.rehomed) >= stepTime {
 		p.rehomed = now
 		t.rehome(&next, c.writes)
 	}
@@ -280,7 +283,7 @@ func (p *planner) observe(g *gauge, pool *Table, traffic []int32, o outlook, now
 		o.short = pool.shortage(p.full, pool.from.capacity)
 	}
 	// Full writers take what they can and not what is offered, so nothing is to be learned about balance.
-	if 2*pool.countFull(p.full) >= len(pool.writers) {
+	if o.overloaded || 2*pool.countFull(p.full) >= len(pool.writers) {
 		g.crowded = now
 		g.goal = nil
 	}

@@ -41,6 +41,8 @@ type outlook struct {
 	short shortage
 	// anyFull says that some writer of the cluster is. A move costs every client a refresh of its metadata.
 	anyFull bool
+	// overloaded says that the cluster as a whole is short of processors.
+	overloaded bool
 	// watched says that peak covers long enough for writers to be released.
 	watched bool
 	// settled says that the brokers have stayed the same for settleTime.

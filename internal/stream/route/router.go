@@ -73,6 +73,8 @@ type Config struct {
 	Busy func() float64
 	// Full, if set, reports whether producers have mostly been waiting for this broker since the last call.
 	Full func() bool
+	// Starved, if set, reports whether this broker has to wait for processors at present.
+	Starved func() bool
 	// Store is the one that the broker writes through. Without it, the broker
 	// stays in the routing when it cannot reach the store.
 	Store *objstore.Watched
@@ -90,6 +92,7 @@ type Router struct {
 	mirror *catalog.Mirror
 
 	overloaded atomic.Bool // in the last samplePeriod
+	starved    atomic.Bool // see overload.go
 
 	leave      func()
 	leaving    chan struct{}
@@ -138,8 +141,13 @@ func (v *view) add(a announcement) {
 
 // News is what the catalog said last, beside the view. None of it changes a Table.
 type news struct {
-	announced map[Broker]catalog.Revision
-	running   []Broker // the same, by id
+	// announced has the revision at which each broker's present stay was first seen. The next two have those of its keys.
+	announced          map[Broker]catalog.Revision
+	leases, longLeases map[Broker]catalog.Revision
+	starved            int  // brokers
+	overloaded         bool // see overload.go
+
+	running   []Broker // the announced, by id
 	leaving   []Broker
 	doubt     catalog.Revision // zero if there is none
 	lapsed    time.Time        // when this broker's announcement was last found gone, or back
@@ -172,6 +180,9 @@ func (r *Router) addMetrics() {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tarn_route_spares", Help: "Brokers of the whole cluster that stand ready, and are sent no writes.",
 	}, func() float64 { return float64(len(r.Current().Spares())) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_route_starved", Help: "Brokers of the whole cluster that lack CPU.",
+	}, func() float64 { return float64(r.news.Load().starved) })
 }
 
 // Run announces the broker until Leave, and follows the others until ctx ends.
@@ -242,8 +253,9 @@ func (r *Router) Await(ctx context.Context) error { return r.mirror.Await(ctx) }
 
 func (r *Router) observe(items []routingItem) {
 	old, next := r.view.Load(), &view{since: time.Now()}
-	latest := &news{announced: make(map[Broker]catalog.Revision, len(items)), old: make(chan struct{})}
+	latest := &news{leases: make(map[Broker]catalog.Revision, len(items)), longLeases: map[Broker]catalog.Revision{}, old: make(chan struct{})}
 	defer func() { close(r.news.Swap(latest).old) }()
+	listed := map[int32]Broker{}
 	for _, item := range items {
 		switch {
 		case item.key == storeCheckKey:
@@ -254,17 +266,33 @@ func (r *Router) observe(items []routingItem) {
 		case item.announcement == nil:
 		case strings.HasPrefix(item.key, leavingPrefix):
 			latest.leaving = append(latest.leaving, item.announcement.Broker)
+		case strings.HasPrefix(item.key, starvedPrefix):
+			latest.starved++
+		case strings.HasPrefix(item.key, stayingPrefix):
+			// These keys come after the others. A broker that has restarted elsewhere may have left one behind.
+			b := item.announcement.Broker
+			if _, isListed := listed[b.ID]; !isListed {
+				listed[b.ID] = b
+				next.add(*item.announcement)
+			}
+			if listed[b.ID] == b {
+				latest.longLeases[b] = item.revision
+			}
 		default:
+			listed[item.announcement.ID] = item.announcement.Broker
 			next.add(*item.announcement)
-			latest.announced[item.announcement.Broker] = item.revision
+			latest.leases[item.announcement.Broker] = item.revision
 		}
 	}
+	latest.noteStays(r.news.Load())
 	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
 	latest.running = slices.Clone(next.members)
 	latest.noteLapse(r.news.Load(), r.cfg.Self, r.stopping())
 	latest.exodus = r.news.Load().exodus.next(r.cfg.Self, old, r.news.Load().announced, latest.announced)
 	next.applyShares(r.shareOf)
-	latest.seniority = r.news.Load().seniority.next(r.cfg.Self, next.members, latest.announced, time.Now())
+	// A long lease can outlast a restart, which must end a broker's seniority.
+	leased := slices.DeleteFunc(slices.Clone(next.members), func(b Broker) bool { return latest.leases[b] == 0 })
+	latest.seniority = r.news.Load().seniority.next(r.cfg.Self, leased, latest.leases, time.Now())
 	next.noteDrains(old, latest, r.drained)
 	if next.planned = old.planned; next.planRevision != old.planRevision {
 		next.planned = time.Now()

@@ -89,6 +89,8 @@ type Config struct {
 	Helpers func() []Helper
 	// Call hands a request to a Helper's Loader.Help.
 	Call func(ctx context.Context, address string, request []byte) ([]byte, error)
+	// Overloaded, if set, reports whether the stream needs all of this broker's processors. Long, large tails then wait. It needs Now.
+	Overloaded func() bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -7,9 +7,11 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/fair"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -30,6 +32,9 @@ const (
 	maxWaitingParts = 1024
 	// maxSmallExcess is the most that a small part may cost beyond its bytes: some tenths of a second of a core.
 	maxSmallExcess = 4 << 20
+	// laggingAge is more than a table lags by default.
+	laggingAge    = 30 * time.Second
+	overloadCheck = 250 * time.Millisecond
 	// minSlots leaves room for three users on the smallest broker.
 	minSlots, maxSlots = 4, 64
 )
@@ -111,6 +116,9 @@ func (l *Loader) foldPart(ctx context.Context, p *part, private *fold.Grower) (*
 		if len(job.Sources) == 0 {
 			continue
 		}
+		if err := l.yieldToStream(ctx, p, job.Sources[0].Entries[0]); err != nil {
+			return nil, err
+		}
 		folded, err := l.foldPage(ctx, p.Small, job)
 		if errors.Is(err, fold.ErrCostly) {
 			return &result{Costly: true}, nil
@@ -120,6 +128,20 @@ func (l *Loader) foldPart(ctx context.Context, p *part, private *fold.Grower) (*
 		r.Pieces = append(r.Pieces, folded)
 	}
 	return r, nil
+}
+
+// yieldToStream holds back the old events of a large part during an overload. Tables lag then, so tails grow, and to
+// fold them here would take the processors from the very work that ends the lag.
+func (l *Loader) yieldToStream(ctx context.Context, p *part, first *lane.Entry) error {
+	if p.Small || l.cfg.Overloaded == nil || l.cfg.Now().Sub(time.UnixMilli(first.TimeMs)) < laggingAge {
+		return nil
+	}
+	for l.cfg.Overloaded() {
+		if err := backoff.Sleep(ctx, overloadCheck); err != nil {
+			return fmt.Errorf("the brokers are overloaded: %w", err)
+		}
+	}
+	return nil
 }
 
 // sharesOf catches up with the broker that made a part, and returns its topic's shares.
