@@ -49,6 +49,8 @@ func newUnawareRouter(t *testing.T) (*gate.Router, *catalog.Faulty) {
 	check(healthy.SetPassword(ctx, "bob", "pencil"))
 	unaware, err := access.Open(ctx, access.Config{Catalog: link, Cluster: member})
 	check(err)
+	_, err = unaware.Login(ctx, "bob", "pencil", "") // a first login would read the catalog itself
+	check(err)
 	check(healthy.AddACLs(ctx, access.ACL{
 		Principal: "User:bob", Host: "*", Permission: access.Allow, Operation: access.Read, Kind: access.TopicKind, Pattern: access.Literal, Name: "t",
 	}))
