@@ -12,6 +12,6 @@
 
 **Cost.** A second shredder for a file with such a row.
 
-**Still open.** [A row with leftovers](../docs/reference/known-issues/wrong-protobuf-row-with-an-unknown-field-misses-backfills.md) borrows even as a new one. Without that it would show a later field's zero in place of its own value.
+A row with leftovers borrows even as a new one, and needed [a fix of its own](bug-a-changed-zero-beside-an-unknown-field.md).
 
 **Test.** `TestARowStillGainsOnceTheZeroThatItWasGivenHasChanged`.

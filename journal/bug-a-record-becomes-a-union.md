@@ -12,6 +12,6 @@
 
 **Cost.** Such a field is stored twice.
 
-**Still open.** [The other direction](../docs/reference/known-issues/wrong-union-branch-lacks-older-rows.md) was not tried. It has to know which branch an older row would be, and to rewrite the table.
+[The other direction](bug-a-branch-lacks-the-bare-records.md) came later.
 
 **Test.** `TestARecordKeepsItsColumnsWhenItBecomesABranchOfAUnion`.

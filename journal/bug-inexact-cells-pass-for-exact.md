@@ -24,7 +24,7 @@
 - The upgrade reads every file of a table with a JSON Schema, Protobuf or `"bytes"` once, and replaces those that gain. No name waits for that. Old plain JSON gets no error, since it may be older than its schema.
 - Every row with nanoseconds has a `_kafka_extra`, and so is read by each backfill. A row of the wrong type is kept whole. Neither was timed.
 - One in 256 short, random values of `"bytes"` has a needless error. Unframed Protobuf that was joined from two messages gets no columns.
-- Between a symbol's registration and the backfill, a query for it still misses the rows with digits.
+- Between a symbol's registration and the backfill, [the name is away](bug-a-new-symbol-misses-rows.md).
 
 **Tests.** `approximate_test.go` in `shred` and `tablefile`, `TestAnEnumsNumberGetsTheSymbolThatALaterVersionGivesIt`, `TestAnAvroValueWhoseSchemaIsBytesHasNoLength` and `TestTheRowsOfAMisprintHaveAnError`.
 

@@ -78,6 +78,7 @@ func (l Layout) widened() Layout {
 				roots = append(roots, l.Plans[v].Root)
 			}
 			plans[i].Root = widenMessage(p.Root, roots, l.filledIn(i), false)
+			plans[i].Root.giveBack(l.unborrowed)
 			theirs := l.borrowedFills(i, plans[i].Root, versions)
 			withdraw(fills, i, theirs)
 			lent = append(lent, theirs...)
@@ -250,6 +251,7 @@ func widenMessage(f *Field, others []*Field, filled map[int]filling, inBorrowed 
 			if !inBorrowed {
 				borrowed.defaulted = filled[field.Column] == fromDefault
 				borrowed.Implicit = field.Implicit && borrowed.defaulted
+				borrowed.zeroChanged = borrowed.defaulted && slices.ContainsFunc(theirs, field.hasOtherZero)
 				borrowed.borrowed = true
 			}
 			fields = append(fields, &borrowed)

@@ -94,6 +94,7 @@ func (r *relater) claimNames(old Layout) (gaining []int, _ error) {
 	}
 	l.Claims = claims
 	c.liftBranches()
+	c.lowerRecords()
 	return c.gaining, nil
 }
 

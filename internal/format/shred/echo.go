@@ -203,6 +203,9 @@ func (s *Shredder) addEchoes(f *field) (err error) {
 	filled := f.filled()
 	for _, child := range f.children {
 		columns := s.members.columns[jsonMember{structID(&f.Field), child.Name}]
+		if child.Decimals != 0 { // the number would be another time in a column of another unit
+			columns = slices.DeleteFunc(slices.Clone(columns), func(c *Field) bool { return !agree(c.Decimals, child.Decimals) })
+		}
 		if child.echoes, err = s.echoesIn(f, columns, filled); err != nil {
 			return err
 		}

@@ -31,6 +31,8 @@ type Fill struct {
 	Factor int64 `json:"factor,omitempty"`
 	// Branch is the record that From lies in, if Column lies as deep in the whole row: see lift.go.
 	Branch int `json:"branch,omitempty"`
+	// Lowers says that it is Column which lies in the Branch, or is that: see lower.go.
+	Lowers bool `json:"lowers,omitempty"`
 
 	// Without From, Default is a value in Avro's encoding, of the type that Column has in plan DefaultOf.
 	// If that is a Protobuf plan there is none, and the column gets what its field has there when it is absent.
@@ -198,7 +200,7 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 			}
 			switch {
 			case f.branch != nil:
-				if f.liftsSoundly() {
+				if f.Lowers && f.lowersSoundly() || !f.Lowers && f.liftsSoundly() {
 					lifts[p] = append(lifts[p], f)
 				}
 			case f.from != nil && f.Cast:
@@ -327,7 +329,9 @@ func (f *field) find(n *column.Node) *field {
 func (s *Shredder) complete(c completion) {
 	for _, f := range c.fills {
 		switch {
-		case s.overBound, f.branch != nil && !s.hasBranch(f.branch):
+		case s.overBound, f.branch != nil && !f.Lowers && !s.hasBranch(f.branch):
+		case f.to == f.branch:
+			s.openBranch(f.branch)
 		case f.declared != nil:
 			s.fillDefault(f)
 		case f.Cast && f.to.Kind == column.String:

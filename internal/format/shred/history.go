@@ -37,7 +37,7 @@ const (
 	textOfJSON
 )
 
-// A nuance is what an Avro schema says of a field, and its plan has no need for.
+// A nuance is what an Avro or JSON schema says of a field, and its plan has no need for.
 type nuance struct {
 	unit     string // the logical type of a time that is kept as a number
 	fullName string // of a named type that is a branch of a union
@@ -129,7 +129,7 @@ func (h *history) recall() {
 	parsedBytes := 0
 	for _, p := range slices.Backward(h.unrecalled) {
 		i := slices.IndexFunc(h.schemas, func(s Schema) bool { return s.ID == p.SchemaID })
-		if p.Type != Avro || i < 0 {
+		if p.Type == Protobuf || i < 0 {
 			continue
 		}
 		parsedBytes += h.schemas[i].textBytes()
@@ -139,7 +139,7 @@ func (h *history) recall() {
 		if tooDear := h.schemas[i].TooDear; tooDear != nil && tooDear() {
 			continue
 		}
-		if again, err := parseAvro(h.schemas[i]); err == nil {
+		if again, err := new(Layout).parse(h.schemas[i]); err == nil {
 			h.recallFields(p.Root, again[0].Root)
 		}
 	}

@@ -27,6 +27,7 @@ func parseJSONSchema(s Schema) ([]Plan, error) {
 	if root = settle(root); root.Kind != column.Struct {
 		root = bare(root, wireBare)
 	}
+	root.Allows = "" // it has no column that could give way to one of text
 	return []Plan{{Type: JSON, Root: root}}, nil
 }
 
@@ -62,9 +63,9 @@ func (w *jsonWalk) spend(work int) bool {
 
 // field walks n. name is how n was referred to, if it was.
 func (w *jsonWalk) field(n *jsonNode, name string) (*Field, error) {
-	if _, ok := n.scalar.(bool); ok {
+	if takesAll, ok := n.scalar.(bool); ok {
 		w.spend(nodeWork) // its parent looks at the total
-		return &Field{Nullable: true}, nil
+		return &Field{Nullable: true, open: takesAll}, nil
 	}
 	if !n.isObject {
 		return nil, invalid(errors.New("a schema must be an object or a boolean"))
@@ -160,10 +161,15 @@ func (w *jsonWalk) ownType(n *jsonNode) (*Field, error) {
 		f = w.combine(f, one, false)
 	}
 	if f == nil {
-		f = &Field{Nullable: true}
+		f = &Field{Nullable: true, open: !slices.ContainsFunc(n.keys, mayConstrain)}
 	}
 	f.Nullable = f.Nullable || n.get("type") == nil && n.get("enum") == nil
 	return f, nil
+}
+
+// mayConstrain reports whether a keyword is anything but an annotation.
+func mayConstrain(keyword string) bool {
+	return !slices.Contains([]string{"title", "description", "default", "examples", "deprecated", "$comment", "$id", "$schema"}, keyword)
 }
 
 var stringFormats = map[string]column.Kind{"date-time": column.TimestampTZ, "date": column.Date}
@@ -220,6 +226,10 @@ func (w *jsonWalk) combine(a, b *Field, both bool) *Field {
 	if both {
 		nullable, required = a.Nullable && b.Nullable, a.Required || b.Required
 	}
+	open := a.open || b.open
+	if both {
+		open = open && a.leavesOpen() && b.leavesOpen()
+	}
 	yields := func(f *Field) bool {
 		return f.Kind == "" || both && f.Wire == wireText
 	}
@@ -259,9 +269,13 @@ func (w *jsonWalk) combine(a, b *Field, both bool) *Field {
 		}
 	}
 	a.Nullable, a.Required = nullable, required
+	a.open = open
 	a.OrNumber = a.OrNumber || b.OrNumber && !both && a.Kind == column.String && a.Wire == wireNatural
 	return a
 }
+
+// leavesOpen reports whether f rules out no type.
+func (f *Field) leavesOpen() bool { return f.open || f.Kind == "" && f.Wire != wireNull }
 
 // isTextAndNumber reports whether two alternatives are those of a decimal, as Pydantic describes one.
 // As JSON text, its "12.50" would have quotes that no cast takes.
@@ -284,6 +298,10 @@ func (f *Field) markAlternative() {
 func settle(f *Field) *Field {
 	if f.Kind == "" || f.Kind == column.Struct && len(f.Fields) == 0 {
 		f.Kind, f.Wire = column.String, wireText
+	}
+	// Beside an alternative that takes anything, a type is only a guess: see outgrow.go.
+	if f.open && f.Wire != wireText {
+		f.Allows = column.String
 	}
 	for _, child := range f.Fields {
 		settle(child)

@@ -11,8 +11,11 @@ func countedTime(title string) *Field {
 		f, ok = timeTypes["int "+title]
 	}
 	// Avro's logical types are there too, but as a title "date" is only a word.
-	if !ok || f.Wire == wireClock || !isConnectName(title) {
+	if !ok || !isConnectName(title) {
 		return nil
+	}
+	if f.Wire == wireClock { // a time of day stays a number, with a column for each unit
+		return &Field{Kind: column.Long, Decimals: f.Decimals, nuance: nuance{unit: title}}
 	}
 	if f.Wire == wireZigzag {
 		f.Wire = wireCount

@@ -44,6 +44,8 @@ type KeySchema struct {
 	// Parts has a layout for each Protobuf message that Layout lacks, as far as there was room. It
 	// is nil if an earlier release stored the schema. In one layout, their fields could lose their names.
 	Parts []Layout `json:"parts,omitzero"`
+	// Partial says that some message found no room.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // lacksParts reports whether k is of Protobuf, and was stored by such a release.
@@ -51,13 +53,18 @@ func (k KeySchema) lacksParts() bool {
 	return k.Parts == nil && k.Layout != nil && !slices.ContainsFunc(k.Layout.Plans, func(p Plan) bool { return p.Type == Avro })
 }
 
+func (k KeySchema) lacksMessage(index []int) bool {
+	has := func(l Layout) bool { return !l.LacksMessage(k.ID, index) }
+	return k.Layout != nil && !has(*k.Layout) && !slices.ContainsFunc(k.Parts, has)
+}
+
 // partsFor returns the Parts of a schema for l's keys, given its own layout.
-func (l Layout) partsFor(s Schema, own Layout) []Layout {
+func (l Layout) partsFor(s Schema, own Layout) (parts []Layout, partial bool) {
 	room := maxKeyPartsBytes
 	for _, k := range l.Keys {
 		room -= len(envelope.JSON(k.Parts))
 	}
-	parts := []Layout{}
+	parts = []Layout{}
 	messages, _ := compileMessages(s) // it has compiled for own
 	bytesLeft := maxRelatedBytes / 16
 	s.NoGuesses = true
@@ -67,7 +74,7 @@ func (l Layout) partsFor(s Schema, own Layout) []Layout {
 		}
 		bytesLeft -= s.textBytes() + compileCostBytes
 		if bytesLeft < 0 || room <= 0 {
-			break
+			return parts, true
 		}
 		s.Messages = [][]int{m.index}
 		part, err := Evolve(Layout{Extra: true}, []Schema{s})
@@ -75,9 +82,11 @@ func (l Layout) partsFor(s Schema, own Layout) []Layout {
 		if size := len(envelope.JSON(part)); err == nil && len(part.Plans) > 0 && size <= room {
 			parts = append(parts, part)
 			room -= size
+		} else {
+			partial = partial || size > room
 		}
 	}
-	return parts
+	return parts, partial
 }
 
 // KnowsKey reports whether l can read the keys of a schema.
@@ -101,7 +110,7 @@ func (l Layout) WithKey(s Schema, version int, guids ...uuid.UUID) (Layout, erro
 		key.Layout = &own
 	}
 	if s.Type == Protobuf {
-		key.Parts = l.partsFor(s, *key.Layout)
+		key.Parts, key.Partial = l.partsFor(s, *key.Layout)
 	}
 	if i := slices.IndexFunc(l.Keys, func(k KeySchema) bool { return k.ID == s.ID }); i >= 0 {
 		l.Keys = slices.Delete(slices.Clone(l.Keys), i, i+1)
@@ -222,6 +231,11 @@ func (s *Shredder) addKey(row *Row) {
 		text, entries = schema.decode(k.key, k.header)
 	} else if !json.Valid(text) || !utf8.Valid(text) {
 		return
+	}
+	if text == nil && row.Unfit == nil && schema.Partial && schema.lacksMessage(messageOf(k.key, k.header)) {
+		row.Shape = nil
+		row.Unfit = []byte(KeyColumn + ": the table has no room to describe this key's message")
+		row.Lacks = true
 	}
 	row.Entries += entries + len(text)/8
 	text = bytes.TrimSpace(text)

@@ -1,6 +1,8 @@
 package shred
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/google/uuid"
@@ -69,4 +71,18 @@ func TestKeysAloneLeaveValuesWhole(t *testing.T) {
 	tb = evolvedTable(t, Infer(keyed, survey))
 	tb.shredder.SetKey(frame(2, 2), nil)
 	example{"once inferred", `{"qty":2}`, "typed", row{KeyColumn: "1", "qty": 2.0}}.run(t, tb)
+}
+
+func TestAKeyWhoseMessageFindsNoRoomGivesItsRowAnError(t *testing.T) {
+	var fields strings.Builder
+	for number := 1; number <= 400; number++ {
+		fmt.Fprintf(&fields, "int32 field_%d = %d; ", number, number)
+	}
+	keyed := withKeys(t, Layout{Extra: true},
+		protobufFile(2, "message All { Small a = 1; Large b = 2; } message Small { int32 id = 1; } message Large { "+fields.String()+"}"))
+	tb := evolvedTable(t, keyed, Schema{ID: 1, Text: `"int"`})
+	tb.shredder.SetKey(frame(2, 2, 2, 8, 7), nil)
+	example{"with room", string(frame(1, 2)), "typed", row{"value": int64(1), KeyColumn: `{"id":7}`}}.run(t, tb)
+	tb.shredder.SetKey(frame(2, 2, 4, 8, 7), nil)
+	example{"without", string(frame(1, 2)), KeyColumn + ": the table has no room to describe this key's message", row{"value": int64(1)}}.run(t, tb)
 }

@@ -92,6 +92,8 @@ type Layout struct {
 	isWidened bool
 	// forNewRows is set likewise, by ForOldRows, to the layout that it was given.
 	forNewRows *Layout
+	// unborrowed is set likewise, to the columns whose fields no plan is to borrow: see zeros.go.
+	unborrowed []int
 }
 
 // An Enum gives the number that stands for each symbol on the wire.
@@ -159,11 +161,11 @@ type Field struct {
 	Number   int32 `json:"number,omitempty"`    // Protobuf
 	Oneof    int   `json:"oneof,omitempty"`     // Protobuf: which one it is in, from 1
 	Implicit bool  `json:"implicit,omitempty"`  // Protobuf: absent means zero, not null
-	Decimals int   `json:"decimals,omitempty"`  // of the unit that wireClock or wireDigits counts
+	Decimals int   `json:"decimals,omitempty"`  // of the unit that wireClock, wireDigits or a JSON time of day counts
 	Rest     bool  `json:"rest,omitempty"`      // Avro: bytes without a length, up to the value's end
 	OrNumber bool  `json:"or_number,omitempty"` // JSON: a string that takes a number too, as its text
 	Sole     bool  `json:"sole,omitempty"`      // Protobuf: the root of the message that a value without an index is
-	// Allows is the type that a JSON Schema declares, if an inferred column may hold less. String stands for any. See outgrow.go.
+	// Allows is the type that a JSON Schema declares, if its column may hold less. String stands for any. See outgrow.go.
 	Allows column.Kind `json:"allows,omitempty"`
 	// Adopted says that a JSON Schema lacks this inferred field.
 	Adopted bool `json:"adopted,omitempty"`
@@ -185,6 +187,8 @@ type Field struct {
 	nuance
 	// alternative says that a JSON Schema gives the Kind in a oneOf or anyOf, so other values may be valid too.
 	alternative bool
+	// open says that a JSON Schema takes any value here.
+	open bool
 
 	// declared is set only for Relate.
 	declared *declaration
@@ -193,6 +197,8 @@ type Field struct {
 	borrowed bool
 	// defaulted is set on such a field if the value's own plan has a Fill that gives it its zero.
 	defaulted bool
+	// zeroChanged is set on a defaulted field if its versions may differ in that zero.
+	zeroChanged bool
 
 	// Evolve moves these into the Layout's columns and Enums.
 	precision, scale int

@@ -90,6 +90,9 @@ func (l lift) column(to, from *column.Node) {
 
 // liftsSoundly checks what copying relies on, because a Layout is read from storage.
 func (f *fill) liftsSoundly() bool {
+	if f.declared != nil {
+		return f.branch.Rep == 0 && f.to.Parent.Kind == column.Struct
+	}
 	isWithin := f.from != nil && f.branch.Lo <= f.from.Lo && f.from.Hi <= f.branch.Hi
 	return isWithin && !f.Cast && f.branch.Rep == 0 && f.to.Rep == f.from.Rep && f.to.Def+f.branch.Def == f.from.Def && converts(f.to.Column, f.from.Column)
 }

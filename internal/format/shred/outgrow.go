@@ -9,18 +9,18 @@ import (
 
 // A JSON Schema goes on filling the columns that were inferred before it, though it may allow more than they
 // hold: a fraction where a long was guessed, or an integer that a double would round. Such a value is no
-// stray, so the first one makes its column Drifted, and the name moves to a column that holds it.
+// stray, so the first one makes its column Drifted, and the name moves to a column that holds it. The same
+// goes for a type beside an alternative that takes anything, as in anyOf: [integer, {}].
 //
 // Giving the name to the schema's type at once is simpler. But that would round the ids in a long
 // for a schema that calls them numbers, and rewrite every table whose schema says "integer".
 
 // noteAllowed sets Allows in l's plans from the given one on. It changes no plan that l had.
 func (l *Layout) noteAllowed(first int, schemas map[int]Schema) {
-	if l.Inferred == nil {
-		return
-	}
 	guessed := map[int]bool{}
-	l.Inferred.each(func(f *Field) { guessed[f.Column] = true })
+	if l.Inferred != nil {
+		l.Inferred.each(func(f *Field) { guessed[f.Column] = true })
+	}
 	l.Plans = slices.Clone(l.Plans)
 	bytesLeft := maxRelatedBytes
 	for i := len(l.Plans) - 1; i >= first && bytesLeft > 0; i-- {
@@ -40,9 +40,12 @@ func (l *Layout) noteAllowed(first int, schemas map[int]Schema) {
 // allow compares f and all under it with what their schema declares.
 func (f *Field) allow(declared *Field, guessed map[int]bool) {
 	f.Adopted = false
+	f.Decimals = declared.Decimals // an earlier release's plan lacks it
 	isAny := declared.Wire == wireText
 	isOtherNumber := isNumber(f.Kind) && isNumber(declared.Kind) && f.Kind != declared.Kind
 	switch {
+	case declared.Allows != "":
+		f.Allows = declared.Allows
 	case !guessed[f.Column]:
 	case isOtherNumber:
 		f.Allows = declared.Kind

@@ -85,6 +85,32 @@ func enumsOf(plans []Plan) map[numberedColumn][]int {
 	return enums
 }
 
+// withNewSymbols returns the columns of enums for which l names a number that old does not. Older rows may
+// have digits there. Each of those has leftovers: see foreignSymbol.
+func (l Layout) withNewSymbols(old Layout) (ids []int) {
+	before := enumsOf(old.Plans)
+	for field, enums := range enumsOf(l.Plans) {
+		if len(before[field]) == 0 || len(enums) <= len(before[field]) {
+			continue
+		}
+		if l.countNumbers(enums) > old.countNumbers(before[field]) {
+			ids = append(ids, field.column)
+		}
+	}
+	return ids
+}
+
+// countNumbers returns how many numbers have a symbol in any of some Enums.
+func (l Layout) countNumbers(enums []int) int {
+	named := map[int32]bool{}
+	for _, enum := range enums {
+		for _, number := range l.Enums[enum] {
+			named[number] = true
+		}
+	}
+	return len(named)
+}
+
 // foreignSymbol names a number that f's own enum lacks as the newest version with that number does, or else by its digits.
 func (s *Shredder) foreignSymbol(f *field, number int32) []byte {
 	enums := s.enums[numberedColumn{s.messageName, f.Column, f.Number}]

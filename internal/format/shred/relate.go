@@ -152,7 +152,7 @@ func (r *relater) noteGains(old Layout, changed []int) {
 	if old.isOutdated() && old.Refilled() > 0 { // the earlier release may not have finished that
 		l.addGain(old.Refilled(), r.membersOf(l.filledColumns(old)))
 	}
-	l.addGain(l.Version, r.membersOf(slices.Concat(refilled, r.describedLate(old), old.mayHaveDrifted())))
+	l.addGain(l.Version, r.membersOf(slices.Concat(refilled, r.describedLate(old), l.withNewSymbols(old), old.mayHaveDrifted())))
 	l.awaitOlderRows(old)
 
 	// A column stays Lacking until it gets Fills, since the schema that tells of its default may not be read again.
@@ -271,12 +271,12 @@ func (l Layout) WithoutNewFills(old Layout) Layout {
 // one which the plan has. Otherwise each version would describe all the earlier renames again, and soon leave no room.
 func joinFills(old, added []Fill) []Fill {
 	type effect struct {
-		column, from, defaultOf, declaredIn int
-		value                               string
-		cast                                bool
+		column, from, defaultOf, declaredIn, branch int
+		value                                       string
+		cast                                        bool
 	}
 	effectOf := func(f Fill) effect {
-		return effect{f.Column, f.From, f.DefaultOf, f.DeclaredIn, string(f.Default), f.Cast}
+		return effect{f.Column, f.From, f.DefaultOf, f.DeclaredIn, f.Branch, string(f.Default), f.Cast}
 	}
 	var fills []Fill
 	latest := map[effect]int{} // the index of the last Fill that has it
@@ -372,6 +372,8 @@ type relater struct {
 	aliases map[*Field][]string     // of the plans' Avro fields
 	isUnion map[int]bool            // by plan, whether its whole value is one
 
+	avroRoots []occurrence // the oldest first
+
 	// What is left of each bound.
 	bytesLeft int // of schemas
 	typesLeft int // of the types of defaults
@@ -398,6 +400,9 @@ func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
 	}
 	for _, f := range l.Fills {
 		r.chargeDefault(f.Default)
+		if f.Lowers { // no other Fill builds on it
+			continue
+		}
 		declared := origins{}
 		if f.DeclaredIn != 0 {
 			declared.addColumn(tree.Node(f.Column))
@@ -463,6 +468,9 @@ func (r *relater) families() [][]occurrence {
 	roots = append(deleted, r.asRegistered(others)...)
 	for i := range roots {
 		roots[i].rank = i
+		if roots[i].parsed != nil {
+			r.avroRoots = append(r.avroRoots, roots[i])
+		}
 	}
 	return groupBy(roots, func(root occurrence) []string { return names[root.plan] })
 }

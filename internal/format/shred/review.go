@@ -14,7 +14,7 @@ func (l Layout) Reviewed(version int) Layout {
 		return l
 	}
 	l.Edition = Edition
-	if l.Inferred != nil && slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.Type == JSON }) {
+	if slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.Type == JSON }) {
 		l.Related = 0 // for noteAllowed
 	}
 	if plain, _ := l.unpacked(); slices.ContainsFunc(plain.Fills, func(f Fill) bool { return f.Factor != 0 }) {

@@ -73,6 +73,8 @@ type Shredder struct {
 	layoutForNewRows *Layout      // likewise, what it was made from
 	forNewRows       *Shredder    // of that, once a row has needed it
 
+	sparing map[string]*Shredder // see withoutBorrowing
+
 	// The value being walked. A walk that cannot go on sets at to the end, so
 	// that every open struct and list is closed with what it has.
 	in         []byte

@@ -1,11 +1,11 @@
 package tablefile
 
 import (
-	"fmt"
+	"encoding/json"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/test/knownbug"
+	pinned "github.com/tarnhq/tarn/test/golden"
 )
 
 func TestRowsOfASchemaWithoutPropertiesGainThoseOfALaterVersion(t *testing.T) {
@@ -24,14 +24,16 @@ func TestAnAliasThatComesAVersionLateTakesThePlaceOfTheDefault(t *testing.T) {
 		backfill().fold("\x02\x08").want("cost", "int: 0 1 2 3 4")
 }
 
+var changedZeros = [][2]string{
+	{"int32 tip = 2;", "optional int32 tip = 2;"},
+	{"int32 tip = 2;", "oneof extra { int32 tip = 2; }"},
+	{"enum E { UNKNOWN = 0; } E tip = 2;", "enum E { E_UNSPECIFIED = 0; } E tip = 2;"},
+	{"enum E { UNKNOWN = 0; } E tip = 2;", "int32 tip = 2;"},
+	{"string tip = 2;", "repeated string tip = 2;"},
+}
+
 func TestARowStillGainsOnceTheZeroThatItWasGivenHasChanged(t *testing.T) {
-	for _, c := range [][2]string{
-		{"int32 tip = 2;", "optional int32 tip = 2;"},
-		{"int32 tip = 2;", "oneof extra { int32 tip = 2; }"},
-		{"enum E { UNKNOWN = 0; } E tip = 2;", "enum E { E_UNSPECIFIED = 0; } E tip = 2;"},
-		{"enum E { UNKNOWN = 0; } E tip = 2;", "int32 tip = 2;"},
-		{"string tip = 2;", "repeated string tip = 2;"},
-	} {
+	for _, c := range changedZeros {
 		t.Run(c[1], func(t *testing.T) {
 			x := newNamedTable(t)
 			for i, fields := range []string{"int32 fee = 1;", "int32 fee = 1;" + c[0], "int32 fee = 1;" + c[1], "int32 cost = 1;" + c[1]} {
@@ -65,28 +67,93 @@ func TestARecordKeepsItsColumnsWhenItBecomesABranchOfAUnion(t *testing.T) {
 }
 
 func TestTheBranchOfAUnionHasTheRowsFromWhenItWasTheWholeValue(t *testing.T) {
-	x := newNamedTable(t, shred.Schema{Text: orderRecord}).fold("\x01\x0a\x00").register(orderOrRefund).backfill()
-	var verdict error
-	if got := spellColumn(readRows(t, x.files[0].data)[0], x.namedColumn("value")); got != "5" {
-		verdict = fmt.Errorf("value.Order.amount is %s in the older row", got)
+	const five, seven = "\x0a\x06\x02\x04\x00\x02\x06\x00", "\x0e\x00"
+	order := shred.Schema{Text: orderRecord}
+	newNamedTable(t, order).fold("\x01\x0a\x00").register(orderOrRefund).backfill().want("value", "struct: 5")
+	newNamedTable(t, order).fold("\x01"+five).register(orderOrRefund).want("value.Order", "away").
+		fold("\x02\x00"+seven, "\x02\x02\x02x", "\x01"+seven).backfill().want("amount", "long: 5 7 null 7").
+		want("value.Order.amount", "long: 5 7 null 7").want("value.Order.items", "list: 2,3 null null null").
+		want("value.Refund.why", "string: null null x null")
+	newNamedTable(t, order).fold("\x01"+five).register(shred.Schema{Text: `["null",` + orderRecord + `]`}).fold("\x02\x02"+seven, "\x02\x00").
+		backfill().want("value.amount", "long: 5 7 null")
+	newNamedTable(t, orderOrRefund).fold("\x01\x00"+seven).register(order).fold("\x02"+five).want("value.Order.amount", "long: 7 5")
+}
+
+func TestTheBranchOfAUnionReadsABareRecordAsItsReadersDo(t *testing.T) {
+	bare := shred.Schema{Text: avroRecord("Order", `{"name":"fee","type":"int"}`)}
+	union := func(fields string) shred.Schema {
+		return shred.Schema{Text: "[" + avroRecord("Refund", `{"name":"fee","type":"int"}`) + "," + avroRecord("Order", fields) + "]"}
 	}
-	knownbug.Shows(t, verdict)
+	const cost = `{"name":"cost","type":"double","aliases":["fee"]}`
+	newNamedTable(t, bare).fold("\x01\x0a").register(union(cost)).backfill().want("value.Order.cost", "double: 5").
+		register(union(cost+`,{"name":"tip","type":"int","default":3}`)).want("value.Order.tip", "away").backfill().
+		want("value.Order.tip", "int: 3").want("value.Order.cost", "double: 5").want("value.Refund.fee", "int: null")
+	newNamedTable(t, bare).fold("\x01\x0a").register(union(`{"name":"fee","type":"boolean"}`)).backfill().want("value.Order.fee", "away")
+
+	later := shred.Schema{Text: avroRecord("Order", cost+`,{"name":"tip","type":"int","default":3}`)}
+	newNamedTable(t, union(`{"name":"fee","type":"int"}`)).fold("\x01\x02\x0a", "\x01\x00\x0c").register(later).want("tip", "away").
+		backfill().want("cost", "double: 5 null").want("tip", "int: 3 null")
 }
 
 func TestARowWithAnUnknownFieldStillGainsOnceItsZeroHasChanged(t *testing.T) {
-	x := newNamedTable(t, protobufVersion("int32 fee = 1;")).fold("\x01\x00\x08\x01\x48\x01")
-	for _, fields := range []string{"int32 fee = 1; int32 tip = 2;", "int32 cost = 1; optional int32 tip = 2;"} {
-		x.register(protobufVersion(fields)).backfill()
+	for _, c := range changedZeros {
+		t.Run(c[1], func(t *testing.T) {
+			// No version has field 9. The second row also has one that a later version describes.
+			x := newNamedTable(t, protobufVersion("int32 fee = 1;")).fold("\x01\x00\x08\x01\x48\x01", "\x01\x00\x08\x02\x18\x07\x48\x01")
+			for _, fields := range []string{"int32 fee = 1; int32 tax = 3;" + c[0], "int32 cost = 1; optional int32 tax = 3;" + c[1]} {
+				x.register(protobufVersion(fields)).backfill()
+			}
+			x.want("cost", "int: 1 2").want("tax", "int: 0 7")
+		})
 	}
-	var verdict error
-	if got := spellColumn(readRows(t, x.files[0].data)[0], x.namedColumn("cost")); got != "1" {
-		verdict = fmt.Errorf("cost is %s", got)
+}
+
+func TestAnEnumsNameWaitsForTheRowsThatHaveDigitsForANewSymbol(t *testing.T) {
+	version := func(more string) shred.Schema {
+		return protobufVersion("enum E { NEW = 0; " + more + " } E state = 1;")
 	}
-	knownbug.Shows(t, verdict)
+	newNamedTable(t, version("")).fold("\x01\x00\x08\x01").want("state", "string: 1").
+		register(version("PAID = 1;")).want("state", "away").backfill().want("state", "string: PAID")
+	newNamedTable(t, version("PAID = 1;")).fold("\x01\x00\x08\x01").register(version("PAID = 1; LOST = 2;")).want("state", "string: PAID")
+}
+
+func TestAnAlternativeThatTakesAnythingLeavesNoValidValueNull(t *testing.T) {
+	for schema, want := range map[string]string{
+		`{"anyOf":[{"type":"integer"},{}]}`:                                    "string: 5 a",
+		`{"anyOf":[true,{"type":"integer"}]}`:                                  "string: 5 a",
+		`{"anyOf":[{"type":"null"},{"description":"any"},{"type":"integer"}]}`: "string: 5 a",
+		`{"anyOf":[{"not":{}},{"type":"integer"}]}`:                            "long: 5 null!",
+		`{"anyOf":[{"type":"integer"},false]}`:                                 "long: 5 null!",
+		`{"allOf":[{"type":"integer"},{}]}`:                                    "long: 5 null!",
+		`{"type":"integer","anyOf":[{"type":"integer"},{}]}`:                   "long: 5 null!",
+	} {
+		t.Run(schema, func(t *testing.T) {
+			x := newNamedTable(t, jsonField("n", schema)).fold("\x01"+`{"n":5}`).want("n", "long: 5")
+			x.layout = x.layout.Outgrow(x.survey(eventsOf("\x00\x00\x00\x00\x01" + `{"n":"a"}`)))
+			x.register().fold("\x01"+`{"n":"a"}`).backfill().want("n", want)
+		})
+	}
 }
 
 func TestAnAvroFieldWhoseNameChangesOnlyInCaseNeedsNoAlias(t *testing.T) {
 	const optional = `["null","int"],"default":null`
 	newNamedTable(t, avroField("userid", optional)).fold("\x01\x02\x0e").
 		register(avroField("userId", optional)).fold("\x02\x02\x10").backfill().want("userid", "int: 7 8")
+}
+
+func TestTwoUnitsOfATimeOfDayInJSONShareNoColumn(t *testing.T) {
+	version := func(title string) shred.Schema {
+		return jsonField("opens", `{"oneOf":[{"type":"null"},{"type":"integer","title":"io.debezium.time.`+title+`"}]}`)
+	}
+	newNamedTable(t, version("Time"), version("Time")).fold("\x01"+`{"opens":7}`).want("opens", "long: 7").
+		register(version("MicroTime")).fold("\x03"+`{"opens":8000}`, "\x02"+`{"opens":9}`).backfill().
+		want("opens", "away").want("opens_long_2", "long: 7 null 9").want("opens_long", "long: null 8000 null")
+}
+
+func TestAStoredLayoutStillFillsTheBranchOfAUnion(t *testing.T) {
+	x := newNamedTable(t, shred.Schema{Text: orderRecord}, orderOrRefund)
+	stored := pinned.File(t, "lowers-v4.layout", must(json.Marshal(x.layout)))
+	x.layout = Layout{}
+	check(t, json.Unmarshal(stored, &x.layout))
+	x.fold("\x01\x0a\x00").want("value.Order.amount", "long: 5")
 }

@@ -295,6 +295,12 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte, commitMillis int64) sh
 		row = read()
 		filled, lost = r.compareCells(row)
 	}
+	if lost {
+		r.undo(row)
+		shredAmong = shredder.ShredKeepingZeros
+		row = read()
+		filled, lost = r.compareCells(row)
+	}
 	better := filled || showsMore(row, old)
 	if !hasLeftovers { // its columns had everything, so it must stay typed
 		better = filled && row.Shape != nil

@@ -1,0 +1,18 @@
+# A union's branch was null in rows that were written as the bare record
+
+**Found by** the author of [the fix for the other direction](bug-a-record-becomes-a-union.md).
+
+**How it showed.** After `Order` became `[Order, Refund]`, `value.Order.amount` was null in older rows, with no error.
+
+**Cause.** Fills copied only from a branch to the top.
+
+**Fix.** `shred/lower.go` finds the branch that a reader would take, by full name, alias or short name. It copies the record's fields into it, and follows the branch's aliases and defaults.
+The branch's name is away until the backfill ends. A member that cannot hold the older values loses its name.
+
+**Not chosen.** Withholding the branch's name for good: a compatible change would then leave the union's own queries failing.
+
+**Cost.** The table is rewritten once, and such rows store their fields twice. A table that is already at level 5 gets the fills with its next schema.
+
+A default or an alias that a later bare record adds reaches the union's rows in the same way. One that a later union adds has no column at the top.
+
+**Tests.** `TestTheBranchOfAUnionHasTheRowsFromWhenItWasTheWholeValue` and `TestTheBranchOfAUnionReadsABareRecordAsItsReadersDo`.
