@@ -9,3 +9,5 @@
 **Test.** `TestWhichCommitsWaitForTheirNotes`.
 
 **Cost.** They can again lose commits with the catalog: those of one PUT's time, where it was up to a second. That is a known issue.
+
+This exception was [withdrawn](bug-last-commits-of-kafkajs-and-kafka-go.md).

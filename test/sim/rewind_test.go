@@ -82,9 +82,13 @@ func (w *world) beginRewind(t *testing.T) *seeker {
 
 func (s *seeker) seek() error {
 	s.at--
+	return s.commit(5, s.at)
+}
+
+func (s *seeker) commit(version int16, at int64) error {
 	reply, err := askOver[*kmsg.OffsetCommitResponse](s.conn, &kmsg.OffsetCommitRequest{
-		Version: 5, Group: "g", Generation: s.joined.Generation, MemberID: s.joined.MemberID,
-		Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: s.partition, Offset: s.at}}}},
+		Version: version, Group: "g", Generation: s.joined.Generation, MemberID: s.joined.MemberID,
+		Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: s.partition, Offset: at}}}},
 	})
 	if err != nil {
 		return err
@@ -323,4 +327,23 @@ func TestNoLossOfTheCatalogInTheMiddleOfARewindMakesAGroupSkipEvents(t *testing.
 			t.Errorf("in the end a restore gives %v, and these were confirmed: %v", restored, confirmed)
 		}
 	})
+}
+
+// They commit one partition at a time, in these versions.
+func TestEveryCommitOfKafkaJSAndKafkaGoIsInTheBucket(t *testing.T) {
+	for _, version := range []int16{5, 2} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			script(t, calm, func(t *testing.T, w *world) {
+				s := w.beginRewind(t)
+				defer func() { _ = s.conn.Close() }()
+				time.Sleep(5 * time.Second) // until that is over
+				must(0, s.commit(version, s.at+1))
+				w.setStoreFaults(objstore.Faults{FailBefore: 1})
+				defer w.setStoreFaults(calmStore)
+				if err := s.commit(version, s.at+2); !errors.Is(err, kerr.CoordinatorNotAvailable) {
+					t.Errorf("a step that only the catalog has got %v", err)
+				}
+			})
+		})
+	}
 }

@@ -34,6 +34,7 @@ type groupLink struct {
 	// These follow a client that seeks one partition after another. See group.Commit.
 	seeksIn     string    // the group in which it has seeks that the bucket may lack
 	seeking     bool      // it has joined or sought, and made no other commit since
+	hurried     bool      // its run waits for no more notes
 	seekArrived time.Time // the last
 	seekWaits   atomic.Bool
 	lastSeek    atomic.Pointer[time.Time] // when the last was answered, or the first could follow
@@ -133,6 +134,7 @@ func (c *conn) rewinding() bool {
 // AwaitRewinds returns once no client is in the middle of a run of seeks, or after group.SeekLimit.
 // Call it before a stopping broker leaves the routing.
 func (s *Server) AwaitRewinds(ctx context.Context) {
+	s.awaitsRewinds.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, group.SeekLimit)
 	defer cancel()
 	// A run may begin over a new connection while an earlier one is waited for.
@@ -147,4 +149,9 @@ func awaitRewinds(ctx context.Context, conns []*conn) {
 	for ctx.Err() == nil && slices.ContainsFunc(conns, (*conn).rewinding) {
 		_ = backoff.Sleep(ctx, group.SeekGap/20)
 	}
+}
+
+// hurriesSeeks reports whether a run of seeks has only group.SeekLimit left here.
+func (s *Server) hurriesSeeks() bool {
+	return s.awaitsRewinds.Load() || !s.cfg.Router.DrainedSince().IsZero()
 }

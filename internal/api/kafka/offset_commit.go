@@ -45,6 +45,7 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 	}
 	err := groups.Confirm(ctx, call.receipt)
 	call.err = cmp.Or(call.err, err)
+	c.groups.hurried = call.receipt.LostPatience()
 
 	// Such a member drops a seek whose commit fails, and would undo that with its next commit.
 	// Once it has joined again, it goes by what is stored.
@@ -91,7 +92,7 @@ func (c *conn) beginCommit(r *request) error {
 		call.err = link.ordered(func(conn group.Connection) (err error) {
 			call.each, call.receipt, err = c.server.cfg.Groups.BeginCommit(c.charging(who), req.Group, group.Commit{
 				Caller: call.member, Offsets: offsets, Connection: conn, Arrived: r.arrived,
-				InTurn:        c.client.Profile().CommitsInTurn(r.version),
+				Hurried:       link.hurried || c.server.hurriesSeeks(),
 				SeeksOneByOne: c.client.Profile().SeeksOneByOne(r.version), Positioning: link.positioning(r.arrived),
 				OnlyIfHeld: c.client.Profile().ShrugsOffLostPartitions,
 			})

@@ -162,7 +162,8 @@ type Server struct {
 	strangers strangers
 	dropLog   rate.Sometimes
 
-	groupHelpers chan struct{} // see forGroups
+	groupHelpers  chan struct{} // see forGroups
+	awaitsRewinds atomic.Bool
 
 	// See conn_memory.go.
 	produced, inflated, control, working, revoking, replies *budget

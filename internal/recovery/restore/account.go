@@ -180,7 +180,7 @@ func (b *builder) sayLostChanges(p *page) {
     release confirmed before the bucket had them. Groups will read some events again.`, len(b.groups))
 	default:
 		p.say(`  - No confirmed change to topics, schemas, users or ACLs, and no confirmed commit but these:
-  - The members of groups (%d are back), and the last commits of KafkaJS and kafka-go.`, len(b.groups))
+  - The members of groups (%d are back), and KafkaJS's seeks and first commits during a fault.`, len(b.groups))
 	}
 	p.say(`  - Schema ids %d to %d will not be given out, so an event that carries one stays
     untyped unless it is imported again.`, b.firstSchema, b.lastSchema)

@@ -152,10 +152,13 @@ type Receipt struct {
 	group     string
 	milestone catalog.Revision
 	note      pendingNote
-	hurried   bool // it is confirmed while its note is on the way
-	outside   bool // it may be a reset
+	noteBy    time.Time // after which a seek is confirmed without its note
+	outside   bool      // it may be a reset
 	deadline  time.Time
 }
+
+// LostPatience reports whether the commit is a seek that no longer waits for its note. The rest of its run is Hurried.
+func (r Receipt) LostPatience() bool { return r.Seek && !time.Now().Before(r.noteBy) }
 
 // deadline counts from the request's arrival, so that the waits of commits that are queued on one connection do not add up.
 func (commit *Commit) deadline() time.Time {

@@ -3,7 +3,7 @@ package group
 // A routine commit is confirmed once the bucket has a note of it, which this broker stores itself, or
 // once the transcript happens to have it. It never asks for an image, since all brokers share those.
 //
-// Two kinds are noted but do not wait, since their clients would break: see Commit.InTurn and seek.go.
+// Only a seek may go without, if its client would otherwise drop the rest of its run: see seek.go.
 
 import (
 	"context"
@@ -17,15 +17,8 @@ import (
 // transcriptPoll is how often a commit whose note is late looks whether it still needs that.
 const transcriptPoll = 100 * time.Millisecond
 
-// onlySteps reports whether a commit, which has yet to be applied, is a member's step forward in one partition. Its loss could only repeat events.
-func (g *group) onlySteps(commit *Commit) bool {
-	if commit.fromOutside() || len(commit.Offsets) != 1 {
-		return false
-	}
-	p, _ := commit.Offsets[0].resolve(g.topics)
-	m := moveOf(g.Offsets, p, commit.Offsets[0].At)
-	return m == forward || m == stays
-}
+// notePatience is how long a seek waits for its note. A run is taken to be over after twice as long.
+const notePatience = SeekGap
 
 // noting is what a group in memory knows of the commits that need a note.
 type noting struct {
@@ -74,7 +67,7 @@ func (c *Coordinator) isNoted(r Receipt) bool {
 	case <-r.note.stored:
 		return true
 	default:
-		return r.hurried || c.inBucket(r.group, r.note.revision)
+		return r.LostPatience() || c.inBucket(r.group, r.note.revision)
 	}
 }
 

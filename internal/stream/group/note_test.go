@@ -34,31 +34,47 @@ func commitWithoutTheBucket(t *testing.T, commit Commit, partition int32, had, t
 	return outcome
 }
 
-var seekOfKafkaJS = Commit{InTurn: true, SeeksOneByOne: true, Positioning: true}
+var seekOfKafkaJS = Commit{SeeksOneByOne: true, Positioning: true}
 
 func TestWhichCommitsWaitForTheirNotes(t *testing.T) {
 	const none = -1
 	for name, c := range map[string]struct {
 		commit  Commit
 		had, to int64
-		want    error
 	}{
-		"a step":                 {Commit{}, 5, 6, ErrNotDurable},
-		"a step that is in turn": {Commit{InTurn: true}, 5, 6, nil},
-		"a first commit in turn": {Commit{InTurn: true}, none, 6, ErrNotDurable},
+		"a step":                    {Commit{}, 5, 6},
+		"a first commit":            {Commit{}, none, 6},
+		"KafkaJS's step":            {Commit{SeeksOneByOne: true}, 5, 6},
+		"KafkaJS's later first one": {Commit{SeeksOneByOne: true}, none, 6},
 	} {
-		if got := commitWithoutTheBucket(t, c.commit, 2, c.had, c.to); !errors.Is(got, c.want) {
-			t.Errorf("%s ended with %v, not %v", name, got, c.want)
+		if got := commitWithoutTheBucket(t, c.commit, 2, c.had, c.to); !errors.Is(got, ErrNotDurable) {
+			t.Errorf("%s ended with %v", name, got)
 		}
 	}
 }
 
-func TestEveryCommitOfKafkaJSAndKafkaGoIsInTheBucket(t *testing.T) {
-	var verdict error
-	if commitWithoutTheBucket(t, Commit{InTurn: true}, 0, 5, 6) == nil {
-		verdict = errors.New("a commit is confirmed that only the catalog has")
-	}
-	knownbug.Shows(t, verdict)
+func TestASeekWaitsForItsNoteWhileTheStoreIsWell(t *testing.T) {
+	simulate(t, func(w *world) {
+		stall, _ := w.record()
+		store := objstore.NewFaulty(w.store, 1)
+		store.SetFaults(objstore.Faults{MinDelay: 200 * time.Millisecond, MaxDelay: 300 * time.Millisecond})
+		w.noteStore = store
+		b := w.start(sighted)
+		commit := seekOfKafkaJS
+		commit.Caller, commit.Connection = w.readTo100(b)
+		for partition := range int32(2) {
+			w.expectOutcome(w.seek(b, commit.Connection, commit.Caller, partition, 10), nil)
+		}
+		stall()
+		commit.Offsets, commit.Arrived = offsetIn(2, 10), time.Now()
+		_, receipt, err := b.BeginCommit(w.Context(), "g", commit)
+		w.expectOutcome(errors.Join(err, b.Confirm(w.Context(), receipt)), nil)
+		select {
+		case <-receipt.note.stored:
+		default:
+			w.Error("a seek is confirmed that only the catalog has")
+		}
+	})
 }
 
 func TestEverySeekThatKafkaJSHasConfirmedIsInTheBucket(t *testing.T) {

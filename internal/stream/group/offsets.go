@@ -51,8 +51,8 @@ type Commit struct {
 	SeeksOneByOne bool
 	// Positioning says that it has just joined or sought.
 	Positioning bool
-	// InTurn says that the client, with its defaults, could not keep up if each of its commits took a PUT.
-	InTurn bool
+	// Hurried says that a run of seeks would be cut short if each took a PUT.
+	Hurried bool
 	// OnlyIfHeld says that the client can be refused for a partition that it has lost.
 	OnlyIfHeld bool
 }
@@ -69,7 +69,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 	}
 	var errs []error
 	var stored []Offset
-	var seek, hurried bool
+	var seek bool
 	var decidedBy *topic.Set
 	k := &call{stale: unknown, run: func(g *group, now time.Time) error {
 		if err := g.admitCommit(now, &commit); err != nil {
@@ -82,9 +82,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		if err != nil {
 			return err
 		}
-		onlySteps := g.onlySteps(&commit)
 		stored, errs, seek = g.applyCommit(now, &commit, leftOver)
-		hurried = commit.InTurn && onlySteps || seek
 		decidedBy = g.topics
 		return nil
 	}}
@@ -103,7 +101,11 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commi
 		}
 	}
 	c.publish(name, stored, errs)
-	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, note: k.note, hurried: hurried, outside: commit.fromOutside() && !hurried, deadline: commit.deadline()}, nil
+	receipt := Receipt{Seek: seek, group: name, milestone: k.milestone, note: k.note, outside: commit.fromOutside(), deadline: commit.deadline()}
+	if seek && !commit.Hurried {
+		receipt.noteBy = time.Now().Add(notePatience)
+	}
+	return errs, receipt, nil
 }
 
 // admitCommit checks a commit's age, and then its sender.

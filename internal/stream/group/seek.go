@@ -6,9 +6,9 @@ package group
 // They drop the rest at the first failure, and may still report success. So such a run must be quick,
 // and must not be cut short by a planned change of coordinator.
 //
-// It cannot wait for the bucket in each partition, and a rewind that a restore lost would skip events.
+// It cannot always wait for the bucket in each partition, and a rewind that a restore lost would skip events.
 // So the run's second rewind marks the topic in the group's head, and waits for that. While the mark
-// stands, a restore starts all partitions of the topic at their log start, and further rewinds need no wait.
+// stands, a restore starts all partitions of the topic at their log start, and further rewinds can do without their notes.
 // The mark goes with the end of the run, and a member that leaves waits until the bucket has the offsets themselves.
 
 import (

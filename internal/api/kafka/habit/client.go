@@ -24,9 +24,6 @@ const soleLeaderProduce = 6
 // kafkaGoFetch is the version with which kafka-go fetches. So does Sarama, if it is told to expect Kafka 2.1 or 2.2.
 const kafkaGoFetch = 10
 
-// kafkaGoCommit is the version with which kafka-go's Reader commits.
-const kafkaGoCommit = 2
-
 // A Client is what one connection has shown of its client so far. The zero value has shown nothing.
 type Client struct {
 	profile atomic.Pointer[Profile]
@@ -48,7 +45,6 @@ func (c *Client) Profile() *Profile {
 func (c *Client) NoticeAPIVersions(requestVersion int16, name, version string) {
 	p := profileOf(name, version)
 	p.mayBeKafkaJS = requestVersion == kafkaJSAPIVersions
-	p.mayBeKafkaGo = requestVersion == 0
 	c.profile.Store(&p)
 }
 
@@ -130,12 +126,6 @@ func (p *Profile) ResendsUnchanged(batch []byte) bool {
 
 // RetriesTopicDeletions reports whether a DeleteTopics that gets NOT_CONTROLLER is sent again, and the call does not fail.
 func (p *Profile) RetriesTopicDeletions() bool { return p.followsController || p.mayBeKafkaJS }
-
-// CommitsInTurn reports whether a member that commits in this version does so, by default, in small pieces, and reads nothing
-// until each is confirmed: KafkaJS after each partition's batch, and kafka-go after each event.
-func (p *Profile) CommitsInTurn(commitVersion int16) bool {
-	return p.SeeksOneByOne(commitVersion) || p.mayBeKafkaGo && commitVersion == kafkaGoCommit
-}
 
 // MaySeekAfterJoining reports whether a run of seeks, one partition at a time, may follow a member's join.
 func (p *Profile) MaySeekAfterJoining() bool { return p.mayBeKafkaJS }

@@ -71,7 +71,6 @@ type Profile struct {
 	mayBeKafkaJS bool // nothing has ruled it out
 	mayRestamp   bool // it may be KafkaJS or Sarama
 	isSarama     bool
-	mayBeKafkaGo bool
 	// followsController: it repeats a request that gets NOT_CONTROLLER. So do all that mayBeKafkaJS.
 	followsController bool
 }
@@ -94,7 +93,7 @@ const (
 var (
 	// unannounced has sent no ApiVersions. Older releases of franz-go send one only on
 	// their first connection to a broker, KafkaJS only to its first broker, and Sarama may send none.
-	unannounced = &Profile{HangsUpOnUnlisted: true, MetadataMinAge: LongestMetadataMinAge, mayBeKafkaJS: true, mayRestamp: true, mayBeKafkaGo: true}
+	unannounced = &Profile{HangsUpOnUnlisted: true, MetadataMinAge: LongestMetadataMinAge, mayBeKafkaJS: true, mayRestamp: true}
 
 	// kafkaJS gives no name, so whoever else gives none is treated alike. See journal/kafkajs-lost-events.md.
 	kafkaJS = &Profile{ConfusedByAliases: true, DropsRefusedEvents: true, mayBeKafkaJS: true, mayRestamp: true}
