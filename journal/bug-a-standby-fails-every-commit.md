@@ -8,6 +8,8 @@ With other clients, or with a partition left, each such commit took the new owne
 **Fix.** A member's repeat of its last commit for a lost partition is confirmed and has no second effect, like a producer's retry. So is a commit of the very offset that is stored. That holds for every client.
 The coordinator remembers the last four members to commit for each partition. What a member does repeat is stored with it, for up to 1,024 partitions, so the next coordinator knows.
 
+At first that held only while another member had the partition. Independent testing of the fix made a repeat between two cooperative rounds, when it is nobody's, and the next owner read 990 events again.
+
 **Not taken.** Confirming every lower offset needs no memory, but would confirm a deliberate rewind and drop it. Storing every member's last commits would write each member again in every rebalance.
 
 **Tests.** `TestAStandbyThatCommitsAllThatItHasReadIsNotRefused` and `TestARepeatedCommitForALostPartitionIsConfirmedAndUndoesNothing`. By hand, a stock librdkafka 2.16 standby had no failure in 30 s, and 300 reads all gave the owner's offset.

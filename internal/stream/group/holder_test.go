@@ -321,6 +321,11 @@ func TestARepeatedCommitForALostPartitionIsConfirmedAndUndoesNothing(t *testing.
 			w.expectOutcome(w.try(b, members[0], 10), nil)
 			w.expect(b, 80)
 
+			// Between two cooperative rounds it is nobody's.
+			w.shareAmong(b, members, nil, nil)
+			w.expectOutcome(w.try(b, members[0], 10), nil)
+			w.expect(b, 80)
+
 			w.shareAmong(b, members, nil, []int32{0})
 			b.kill()
 			b = w.start(sighted)

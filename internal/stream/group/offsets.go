@@ -159,7 +159,9 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 		// While partitions move, one may have had another owner who has left again.
 		moving := m == back && g.Roster.Phase != membership.Stable && unheld.Has(p.Topic, p.Index)
 		lost := moving || taken.Has(p.Topic, p.Index)
-		if lost && g.noteRepeat(commit.MemberID, p, o) {
+		// Between the two rounds of a cooperative rebalance, a partition is nobody's.
+		mayUndo := lost || m != stays && unheld.Has(p.Topic, p.Index)
+		if mayUndo && g.noteRepeat(commit.MemberID, p, o) {
 			// It waits for the bucket to have what has taken its place.
 			stored[i].Offset, _ = g.Offsets.Get(p)
 			g.willCommit(p, stored[i].Offset)
