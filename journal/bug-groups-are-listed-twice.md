@@ -11,4 +11,7 @@ It now gives `COORDINATOR_LOAD_IN_PROGRESS` to every client that names itself, u
 
 **Cost.** Those clients report an error for that broker, for ten seconds at most.
 
-**Still open.** A client without a name gets both lists, since it may be a Sarama or franz-go that copes. So is the senior that dies between a knock and its own answer.
+A client whose `ApiVersions` has no name, such as kafka-go, now gets that error too: `TestKafkaGoIsToldOfAHandoverAndGetsNoGroupTwice`.
+
+**Still open.** A connection without `ApiVersions` gets both lists, since it may be a Sarama or franz-go that copes. Its request is the same whether it asked the successor before or after that took over,
+so to answer "none" would fail `TestNoGroupIsLeftOutOfAListingThatSpansAHandover`. The senior that dies between a knock and its own answer is open too.

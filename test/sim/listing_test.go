@@ -12,12 +12,20 @@ import (
 )
 
 func TestAClientThatKeepsRepeatsIsToldOfAHandoverAndGetsNoGroupTwice(t *testing.T) {
+	listThroughAHandover(t, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "librdkafka", ClientSoftwareVersion: "2.16.1"})
+}
+
+func TestKafkaGoIsToldOfAHandoverAndGetsNoGroupTwice(t *testing.T) {
+	listThroughAHandover(t, &kmsg.ApiVersionsRequest{})
+}
+
+func listThroughAHandover(t *testing.T, greeting *kmsg.ApiVersionsRequest) {
 	script(t, calm, func(t *testing.T, w *world) {
 		w.makeGroups(t)
 		list := func() (listed, failures int) {
 			for _, n := range w.brokers() {
 				conn := must(w.dial(t.Context(), "tcp", n.name+":"+kafkaPort))
-				must(askOver[*kmsg.ApiVersionsResponse](conn, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "librdkafka", ClientSoftwareVersion: "2.16.1"}))
+				must(askOver[*kmsg.ApiVersionsResponse](conn, greeting))
 				reply := must(askOver[*kmsg.ListGroupsResponse](conn, &kmsg.ListGroupsRequest{Version: 2}))
 				_ = conn.Close()
 				listed += len(reply.Groups)

@@ -96,7 +96,7 @@ var (
 	unannounced = &Profile{HangsUpOnUnlisted: true, MetadataMinAge: LongestMetadataMinAge, mayBeKafkaJS: true, mayRestamp: true}
 
 	// kafkaJS gives no name, so whoever else gives none is treated alike. See journal/kafkajs-lost-events.md.
-	kafkaJS = &Profile{ConfusedByAliases: true, DropsRefusedEvents: true, mayBeKafkaJS: true, mayRestamp: true}
+	kafkaJS = &Profile{ConfusedByAliases: true, DropsRefusedEvents: true, KeepsRepeatedGroups: true, mayBeKafkaJS: true, mayRestamp: true}
 )
 
 // profileOf recognises a client by the name and version in its ApiVersions.
