@@ -15,4 +15,6 @@ The branch's name is away until the backfill ends. A member that cannot hold the
 
 A default or an alias that a later bare record adds reaches the union's rows in the same way. One that a later union adds has no column at the top.
 
-**Tests.** `TestTheBranchOfAUnionHasTheRowsFromWhenItWasTheWholeValue` and `TestTheBranchOfAUnionReadsABareRecordAsItsReadersDo`.
+**Wrong guess.** That any column under one of a field's aliases has all of it. Two of 500 random histories (seeds 275 and 438) copied a former name's struct, which lacked a newer member, and gave that its default.
+
+**Tests.** `TestARecordThatEntersAndLeavesAUnionHasWhatItsReadersGet`, `TestABranchTakesARenamedRecordFromTheColumnThatHasAllItsMembers`, `TestTheBranchOfAUnionHasTheRowsFromWhenItWasTheWholeValue` and `TestTheBranchOfAUnionReadsABareRecordAsItsReadersDo`.

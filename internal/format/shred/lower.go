@@ -141,12 +141,15 @@ func (l lowering) sourceOf(field occurrence, from *column.Node) *column.Node {
 	if from.Parent != nil {
 		own = fieldOf(own, from.ID) // there is none if Fills make the struct
 	}
-	for _, name := range avroNames(field) {
-		if own != nil {
+	// The rows' own field comes first. Its copy under a former name may lack members, or be too narrow.
+	if own != nil {
+		for _, name := range avroNames(field) {
 			if member := own.value().member(name); member != nil {
 				return typedNode(l.tree, member.Column)
 			}
 		}
+	}
+	for _, name := range avroNames(field) {
 		if n := l.holderOf(from, name); n != nil {
 			if _, isFilled := l.origins[l.plan][n.ID]; isFilled {
 				return n
