@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -164,6 +165,25 @@ func (s *Shredder) tryUnframed(value []byte, id int) (row Row, fits bool) {
 		s.undoRow()
 	}
 	return row, fits
+}
+
+// rivalsError is that of a value with two readings. Rows store it, and WithRivals reads it back.
+const rivalsError = "the value names no schema, and schemas %d and %d read it differently; delete the version that no producer uses"
+
+// WithRivals returns the versions to try for an old row that has that error, and nil for any other. Only deleting
+// a rival settles the row. One that newer versions have pushed out of Unframed may still be its writer's.
+func (s *Shredder) WithRivals(unfit []byte) (versions []int) {
+	var older, newer int
+	if _, err := fmt.Sscanf(string(unfit), rivalsError, &older, &newer); err != nil || len(s.unframed) < MaxUnframed {
+		return nil
+	}
+	versions = slices.Clone(s.unframed)
+	for _, id := range []int{newer, older} {
+		if id < s.unframed[MaxUnframed-1] && !slices.Contains(versions, id) {
+			versions = append(versions, id)
+		}
+	}
+	return versions
 }
 
 // findRival takes back the row that was just added. It sets s.rivals if one of some older

@@ -468,7 +468,7 @@ func (s *Shredder) explainUntyped() {
 		// Even before the table has a column, or a tombstone's row could come to look like that of {}.
 		s.misfit(nil, "the value is null")
 	case s.rivals != nil:
-		s.unfit = fmt.Appendf(s.unfit, "the value names no schema, and schemas %d and %d read it differently; delete the version that no producer uses", s.rivals[0], s.rivals[1])
+		s.unfit = fmt.Appendf(s.unfit, rivalsError, s.rivals[0], s.rivals[1])
 	case s.namesForeign():
 		s.unfit = fmt.Appendf(s.unfit, "schema id %v belongs to another topic; if it is right, register that schema for this one too", s.named.name)
 	case len(s.plans) == 0 && !s.hasColumns: // any bytes may begin as a frame does

@@ -157,3 +157,29 @@ func TestAStoredLayoutStillFillsTheBranchOfAUnion(t *testing.T) {
 	check(t, json.Unmarshal(stored, &x.layout))
 	x.fold("\x01\x0a\x00").want("value.Order.amount", "long: 5")
 }
+
+func TestAValueWithTwoReadingsKeepsItsErrorUntilOneVersionIsDeleted(t *testing.T) {
+	// It is a float under the first version, and a string under the second.
+	disputed := func() *namedTable {
+		x := newNamedTable(t, avroField("level", `"float"`), avroField("note", `"string"`))
+		x.layout.Unframed = []int{2, 1}
+		x.foldAsTheyAre("\x06abc").want("note", "string: null!")
+		return x.register(avroField("a", `"double"`), avroField("b", `"double"`), avroField("c", `"double"`))
+	}
+	x := disputed()
+	x.layout.Unframed = []int{5, 4, 3, 2}
+	x.backfill().want("note", "string: null!")
+
+	x = disputed()
+	x.layout.Unframed = []int{4, 3, 2}
+	x.backfill().want("note", "string: abc")
+}
+
+func TestABranchTakesARenamedRecordFromTheColumnThatHasAllItsMembers(t *testing.T) {
+	order := func(name, aliases, more string) string {
+		return avroRecord("Order", `{"name":"`+name+`","aliases":[`+aliases+`],"type":`+avroRecord("Place", `{"name":"lat","type":"int"}`+more)+`}`)
+	}
+	const floor = `,{"name":"floor","type":"int","default":0}`
+	newNamedTable(t, shred.Schema{Text: order("at", "", "")}, shred.Schema{Text: order("place", `"at"`, floor)}).fold("\x02\x02\x06").
+		register(shred.Schema{Text: `["string",` + order("site", `"at","place"`, floor) + `]`}).backfill().want("value.Order.site.floor", "int: 3")
+}

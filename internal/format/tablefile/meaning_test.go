@@ -36,8 +36,10 @@ type story struct {
 	level    level.Level
 	layout   Layout
 	closed   bool // JSON objects take no other members
+	sole     bool // a Protobuf file has its message first, and then only its parts, as values without an index need
 	versions []version
 	schemas  []shred.Schema // that are registered; the last version may be still to come
+	deleted  map[int]bool   // by id
 
 	events    []*storyEvent
 	folded    int // events
@@ -62,6 +64,9 @@ type storyEvent struct {
 	writer  version
 	ahead   bool // it has fields that the schema which it names lacks
 	seen    []cell
+
+	unframed bool // it is binary and names no schema, so two versions may read it differently
+	disputed bool // they do, and its row has an error
 }
 
 // secondLevel had _kafka_extra, and no fills.
@@ -138,12 +143,18 @@ func (s *story) version(m *model) version {
 		for _, earlier := range s.versions { // no message may go
 			earlier.model.protobufType(messages)
 		}
+		if s.sole {
+			clear(messages)
+		}
 		m.protobufType(messages)
-		if id > 2 {
+		if id > 2 && !s.sole {
 			messages["Batch"] = "message Batch { string a = 1; repeated " + m.typeName + " b = 2; }"
 		}
 		names := slices.Sorted(maps.Keys(messages))
 		s.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		if i := slices.Index(names, m.typeName); s.sole {
+			names[0], names[i] = names[i], names[0]
+		}
 		v.schema.Text = `syntax = "proto3";`
 		for _, name := range names {
 			v.schema.Text += " " + messages[name]
@@ -237,6 +248,9 @@ func (s *story) write() []byte {
 func (s *story) grow(survey *shred.Survey) (grown bool) {
 	schemas := slices.Clone(s.schemas)
 	for _, seen := range survey.Schemas() {
+		if seen.Name.ID < 1 || seen.Name.ID > len(s.schemas) { // an unframed value may begin with a zero
+			continue
+		}
 		if named, fits := seen.Try(s.schemas[seen.Name.ID-1]); fits {
 			schemas = append(schemas, named)
 		}
@@ -245,7 +259,9 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 	if s.level >= level.Newest {
 		byID := map[int]shred.Schema{}
 		for _, schema := range s.schemas {
-			schema.Version = schema.ID
+			if !s.deleted[schema.ID] {
+				schema.Version = schema.ID
+			}
 			byID[schema.ID] = schema
 		}
 		next = shred.Relate(s.layout, next, byID)
@@ -306,7 +322,7 @@ func (s *story) inspectCaughtUp(data []byte) {
 	}
 	for _, got := range must(read(data, nil)) {
 		for _, reader := range s.versions[:len(s.schemas)] {
-			if e := s.events[got.Offset]; !e.ahead {
+			if e := s.events[got.Offset]; !e.ahead && !e.disputed {
 				s.compareWithReader(e, reader)
 			}
 		}
@@ -382,6 +398,7 @@ func (s *story) inspect(data []byte) {
 			}
 		}
 		e.seen = row.cells
+		e.disputed = e.unframed && row.unfit
 
 		missing := maps.Clone(e.planted)
 		for _, c := range row.cells {
@@ -399,7 +416,7 @@ func (s *story) inspect(data []byte) {
 			fail("SQL cannot reach %v", missing)
 		}
 		// One with fields that its version lacks has an error if their columns cannot take them.
-		if isTail := int(got.Offset) >= s.folded; isTail && row.hasExtra && row.whole && s.language != shred.JSON && !(underNumbers && row.unfit) {
+		if isTail := int(got.Offset) >= s.folded; isTail && row.hasExtra && row.whole && s.language != shred.JSON && !(underNumbers && row.unfit) && !e.disputed {
 			fail("a value that follows its schema is not typed")
 		}
 	}

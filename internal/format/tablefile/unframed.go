@@ -9,11 +9,14 @@ import (
 // row may have been deleted since, or be far back. No file says which it was, but the row's cells do.
 
 // versionsOf returns the schemas, the newest first, under which a value without an id gives all the cells that
-// its row has. It returns none for any other value, and for a row that no schema has read.
+// its row has. It returns none for any other value, and for a row that no schema has read, unless two could.
 func (r *Rewriter) versionsOf(old shred.Row, value, schemaHeader []byte) (ids []int) {
 	shredder := r.writer.shredder
-	if !shredder.MayBeUnframed(value, schemaHeader) || old.Shape == nil && !r.hadCells() {
+	if !shredder.MayBeUnframed(value, schemaHeader) {
 		return nil
+	}
+	if old.Shape == nil && !r.hadCells() {
+		return shredder.WithRivals(old.Unfit)
 	}
 	for _, id := range r.planned {
 		row, fits := shredder.TryVersion(value, id)

@@ -1,0 +1,147 @@
+package tablefile
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
+
+var (
+	histories    = flag.Uint64("histories", 12, "how many random histories of a schema to try in each such test")
+	firstHistory = flag.Uint64("first-history", 0, "the seed of the first of those")
+)
+
+func eachHistory(t *testing.T, run func(t *testing.T, seed uint64)) {
+	for i := range *histories {
+		t.Run(fmt.Sprint(*firstHistory+i), func(t *testing.T) {
+			t.Parallel()
+			run(t, *firstHistory+i)
+		})
+	}
+}
+
+func newStory(t *testing.T, seed uint64, language shred.Type, renaming bool) *story {
+	s := &story{
+		modeler: modeler{generator: newGenerator(seed), language: language, renaming: renaming},
+		t:       t, level: level.Newest, layout: Layout{Version: 1, Extra: true},
+		meanings: map[string]string{}, resolvers: map[[2]int]func([]byte) any{}, deleted: map[int]bool{},
+	}
+	s.sole = language == shred.Protobuf && s.oneIn(2)
+	s.versions = []version{s.version(s.structModel(3))}
+	return s
+}
+
+// These stories also have JSON that never gets a schema, binary values without an id, deleted versions, and table.columns=none.
+func TestNamesKeepTheirValuesThroughEventfulHistories(t *testing.T) {
+	eachHistory(t, func(t *testing.T, seed uint64) {
+		language := []shred.Type{shred.JSON, shred.JSON, shred.Avro, shred.Protobuf}[seed%4]
+		s := newStory(t, seed, language, language != shred.JSON && seed%8 >= 4)
+		s.closed = s.oneIn(2)
+		for step := range 6 {
+			if seed%4 != 0 {
+				s.schemas = append(s.schemas, s.versions[step].schema)
+				t.Logf("registers %s", s.schemas[step].Text)
+			}
+			s.versions = append(s.versions, s.compatibleVersion())
+			if step > 0 && s.oneIn(3) {
+				s.deleted[1+s.IntN(step)] = true
+				t.Logf("deleted are %v", s.deleted)
+			}
+			s.produce()
+			if language == shred.Avro || s.sole {
+				s.unframe()
+			}
+			s.checkLive(s.write())
+			s.fold()
+			if s.oneIn(4) {
+				s.foldWhole()
+			}
+			if s.oneIn(2) {
+				s.upkeep(s.oneIn(2))
+			}
+		}
+		s.upkeep(true)
+	})
+}
+
+// unframe takes the ids off some values of the tail, if the table is to try their versions.
+func (s *story) unframe() {
+	s.layout.Unframed = nil
+	for _, schema := range slices.Backward(s.schemas) {
+		if !s.deleted[schema.ID] && len(s.layout.Unframed) < shred.MaxUnframed {
+			s.layout.Unframed = append(s.layout.Unframed, schema.ID)
+		}
+	}
+	for _, e := range s.events[s.folded:] {
+		if slices.Contains(s.layout.Unframed, e.writer.schema.ID) && s.oneIn(3) {
+			e.Value = e.body
+			e.unframed = true
+		}
+	}
+}
+
+// foldWhole folds some events while the table's columns are off.
+func (s *story) foldWhole() {
+	s.t.Log("the columns are off for one file")
+	whole := s.layout
+	whole.Version++
+	whole.Whole = true
+	s.produce()
+	var events []Event
+	for _, e := range s.events[s.folded:] {
+		events = append(events, e.Event)
+	}
+	data, _ := write(s.t, whole, events, len(events))
+	s.files = append(s.files, typedFile{data, whole.Version, whole.Refilled()})
+	s.layout = s.layout.Reopened(whole.Version + 1)
+	s.layout.Version = whole.Version + 1
+	s.commit(data)
+	s.write() // as a backfill surveys them
+	s.folded = len(s.events)
+}
+
+// Each version is a bare record or a union with it. The latest one's columns must have what its readers get.
+func TestARecordThatEntersAndLeavesAUnionHasWhatItsReadersGet(t *testing.T) {
+	eachHistory(t, func(t *testing.T, seed uint64) {
+		s, x := newStory(t, seed, shred.Avro, true), newNamedTable(t)
+		var events []storyEvent
+		for step := range 4 {
+			latest := s.versions[step]
+			s.versions = append(s.versions, s.compatibleVersion())
+			schema, frame := latest.schema, latest.frame
+			var branch []string
+			if s.oneIn(2) {
+				schema.Text = "[" + schema.Text + `,"string"]`
+				frame = append(slices.Clip(frame), 0)
+				branch = []string{"value", latest.model.typeName}
+			}
+			t.Logf("registers %s", schema.Text)
+			x.register(schema)
+			for range 2 {
+				s.planted = map[int][]string{}
+				body := s.avro(nil, latest.model, nil)
+				events = append(events, storyEvent{body: body, writer: latest})
+				x.foldAsTheyAre(string(frame) + string(body))
+			}
+			x.backfill()
+			shown, _ := x.layout.Shown(x.layout.Naming(progressOf(x.layout, x.files, x.outgrown)))
+			for i, e := range events {
+				resolve := s.resolver(e.writer, latest)
+				if resolve == nil {
+					continue
+				}
+				row := readRows(t, x.files[i].data)[0]
+				found := foundUnder(namesByID(map[int]string{}, shown), row)
+				eachScalar(resolve(e.body), branch, func(n int, path []string) {
+					if isColumnPath(shown, path) && !found[fmt.Sprint(path, n)] {
+						t.Fatalf("%v is %d in an event of version %d, and SQL finds %v\nrow %v", path, n, e.writer.schema.ID, found, row)
+					}
+				})
+			}
+		}
+	})
+}
