@@ -138,7 +138,7 @@ func (c *claimer) groups() (groups []*group) {
 	if whole, member := byMember[jsonMember{wholeValue, bareName}], byMember[jsonMember{0, bareName}]; whole != nil && member != nil {
 		groups = slices.DeleteFunc(groups, func(g *group) bool { return g == whole || g == member })
 	}
-	return append(groups, branches.retyped(byMember)...)
+	return append(groups, c.retyped(&branches, byMember)...)
 }
 
 // add takes a nil group, of a name that has had no column.
@@ -171,7 +171,11 @@ func (g *group) follow(b bearer) {
 
 // noteBearers records, for each name among one struct's fields, the field that had it last.
 func (r *relater) noteBearers(fields [][]occurrence, displaced [][]displacedDefault, parents []occurrence) {
-	if parent := parents[0].stored.value(); parent.Kind != column.Struct && parent.Wire != wireEmpty || parent.Wire == wireUnion {
+	switch parent := parents[0].stored.value(); {
+	case parent.Wire == wireUnion:
+		r.noteBranches(fields)
+		return
+	case parent.Kind != column.Struct && parent.Wire != wireEmpty:
 		return
 	}
 	plans := map[int]bool{}

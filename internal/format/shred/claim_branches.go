@@ -1,6 +1,10 @@
 package shred
 
-import "github.com/tarnhq/tarn/internal/format/column"
+import (
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
 
 // A union's branches are named after their Avro types. But one such name, as "array" or
 // "long", can stand for several types of column, and must then move as a field's name does.
@@ -29,11 +33,35 @@ func (b *branchGroups) add(union int, branch binding) {
 	b.byMember[member].add(branch)
 }
 
-// retyped returns the groups that have had several columns, unless a field or another branch shares the name.
-func (b *branchGroups) retyped(fields map[jsonMember]*group) (groups []*group) {
+// noteBranches records, for each version of a branch, all its versions, under any name of their union.
+func (r *relater) noteBranches(branches [][]occurrence) {
+	for _, versions := range branches {
+		var all []binding
+		for _, o := range versions {
+			if !o.lent {
+				all = append(all, binding{o.plan, o.stored})
+			}
+		}
+		for _, b := range all {
+			r.cousins[b.field] = all
+		}
+	}
+}
+
+// retyped returns the groups that have had several types, unless a field or another branch shares the name.
+func (c *claimer) retyped(b *branchGroups, fields map[jsonMember]*group) (groups []*group) {
 	for _, g := range b.all {
+		isRetyped := len(g.columns) > 1
+		own := c.tree.Node(g.columns[0])
+		for _, cousin := range c.cousins[g.sources[0].field] {
+			if n := c.tree.Node(cousin.field.Column); n.Parent != own.Parent && cousin.field.Name == g.member.name {
+				g.sources = append(g.sources, cousin)
+				isRetyped = isRetyped || !converts(own.Column, n.Column) || narrows(own.Column, n.Column)
+			}
+		}
+		slices.SortStableFunc(g.sources, func(x, y binding) int { return x.plan - y.plan })
 		inSQL := jsonMember{g.member.parent, column.FoldCase(g.member.name)}
-		if len(g.columns) > 1 && b.spelled[inSQL] == 1 && fields[inSQL] == nil {
+		if isRetyped && b.spelled[inSQL] == 1 && fields[inSQL] == nil {
 			groups = append(groups, g)
 		}
 	}

@@ -37,7 +37,8 @@ func (c *claimer) followRenamesInJSON(groups []*group, byMember map[jsonMember]*
 	}
 }
 
-// followAliasesInJSON joins an Avro field with the JSON member that it has an alias for, though no Avro version had that name.
+// followAliasesInJSON gives an Avro field the JSON member that it has an alias for, though no Avro version had that name.
+// The member's column gets nothing in return, since its name may yet pass to another field.
 func (c *claimer) followAliasesInJSON(groups []*group, byMember map[jsonMember]*group) {
 	isJSON := func(s binding) bool { return c.languageOf(s.plan) == JSON }
 	onlyJSON := map[*group][]binding{}
@@ -58,13 +59,8 @@ func (c *claimer) followAliasesInJSON(groups []*group, byMember map[jsonMember]*
 				}
 			}
 		}
-		if former == nil {
-			continue
-		}
-		g.sources = slices.Concat(onlyJSON[former], g.sources)
-		if len(former.sources) == len(onlyJSON[former]) {
-			former.sources = g.sources
-			former.defaults = g.defaults
+		if former != nil {
+			g.sources = slices.Concat(onlyJSON[former], g.sources)
 		}
 	}
 }

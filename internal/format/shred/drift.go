@@ -100,6 +100,11 @@ func (f *field) noteForeign(reason string, counts func(*column.Node) bool) {
 		}
 	}
 	for _, child := range f.children {
+		for _, echo := range child.echoes { // it may be a renamed field's, which only the former name fills
+			if !sameInSQL(echo.node.Name, child.Name) && counts(echo.node) {
+				f.addForeign(echo.node.Name, reason)
+			}
+		}
 		child.noteForeign(reason, counts)
 	}
 }

@@ -370,6 +370,7 @@ type relater struct {
 	lacking []int                   // the columns of defaults that cannot be described
 	bearers map[jsonMember][]bearer // by a name in one case
 	aliases map[*Field][]string     // of the plans' Avro fields
+	cousins map[*Field][]binding    // see noteBranches
 	isUnion map[int]bool            // by plan, whether its whole value is one
 
 	avroRoots []occurrence // the oldest first
@@ -390,6 +391,7 @@ func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
 	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes}
 	r.bearers = map[jsonMember][]bearer{}
 	r.aliases = map[*Field][]string{}
+	r.cousins = map[*Field][]binding{}
 	r.isUnion = map[int]bool{}
 	r.protobufSchemas = protobufHistory(schemas)
 	if len(l.Outlines) == 0 || unpack(l.Outlines, &r.outlines) != nil || r.outlines == nil {

@@ -38,7 +38,20 @@ func TestANumberThatBecomesAnEnumGetsItsSymbol(t *testing.T) {
 func TestAnAvroAliasReachesRowsOfPlainJSON(t *testing.T) {
 	newNamedTable(t).fold(`{"price":10.5}`).
 		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).fold("\x01"+fiveAndAHalf).want("amount", "away").
-		backfill().fold(`{"price":1.5}`).want("amount", "double: 10.5 5.5 1.5").want("price", "double: 10.5 5.5 1.5")
+		backfill().fold(`{"price":1.5}`).want("amount", "double: 10.5 5.5 1.5")
+}
+
+func TestTheJSONNameOfAnAliasHasTheRowsOfAvro(t *testing.T) {
+	x := newNamedTable(t).fold(`{"price":10.5}`).
+		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).fold("\x01" + fiveAndAHalf).backfill()
+	x.files = x.files[1:]
+	knownbug.Shows(t, x.firstRowHas("price", "5.5"))
+}
+
+func TestAnAvroAliasReachesJSONThatHadBothNames(t *testing.T) {
+	x := newNamedTable(t).fold(`{"price":10.5}`, `{"amount":3.5}`).
+		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).backfill()
+	knownbug.Shows(t, x.firstRowHas("amount", "10.5"))
 }
 
 // firstRowHas is the verdict of a known bug.
@@ -59,4 +72,24 @@ func TestAProtobufRenameReachesRowsOfAvro(t *testing.T) {
 	x := newNamedTable(t, avroField("fee", `"int"`)).fold("\x01\x02").
 		register(protobufVersion("int32 fee = 1;")).register(protobufVersion("int32 cost = 1;")).backfill()
 	knownbug.Shows(t, x.firstRowHas("cost", "1"))
+}
+
+func TestJSONThatUsesTheNewNameOfARenamedFieldHasAnError(t *testing.T) {
+	newNamedTable(t).fold(`{"price":10.5}`).register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).
+		fold(`{"amount":3.5}`, `{"price":1.5,"amount":9.5}`).backfill().want("amount", "double: 10.5 null! 1.5!")
+}
+
+func TestAJSONNameThatAnAliasGaveUpCanPassToAnotherField(t *testing.T) {
+	newNamedTable(t).fold(`{"price":10.5}`).
+		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).fold("\x01"+fiveAndAHalf).backfill().
+		register(avroVersion(`{"name":"amount","type":"double"},{"name":"price","type":"double","default":0}`)).
+		backfill().want("price", "double: 10.5 0")
+}
+
+func TestARetypedBranchFollowsTheRenameOfItsUnion(t *testing.T) {
+	const texts = `["string",{"type":"array","items":"string"}]`
+	newNamedTable(t, avroField("v", `["string",{"type":"array","items":"int"}]`)).fold("\x01\x02\x02\x02\x00").
+		register(avroField("v", texts)).fold("\x02\x02\x02\x02x\x00").
+		register(avroField("w", texts+`,"aliases":["v"]`)).fold("\x03\x02\x02\x02y\x00").
+		backfill().want("v.array", "list: 1 x y").want("w.array", "list: 1 x y")
 }
