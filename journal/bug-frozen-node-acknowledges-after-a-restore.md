@@ -34,3 +34,5 @@ Both assumptions are now measured, off the path of a write.
 
 **What remains.** A server over 6 s behind that answers none of those GETs, or falls behind after them: `TestAFrozenNodesPutDoesNotCountThoughAStoreServerIsTenSecondsBehind`.
 The node then sees just what it would without a freeze, and the restore just what it would of a sound store.
+
+**What the trial broke.** Nodes made it in a restored cluster that was still read-only, and so changed its bucket. `TestABackupFromBeforeAMergeAndASweepIsRolledForward` showed that on a busy machine. It now waits until the restore is accepted.

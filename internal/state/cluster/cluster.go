@@ -263,7 +263,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	wg.Go(func() { c.answerKnocks(ctx) })
 	wg.Go(func() { c.replaceLostCopies(ctx) })
 	wg.Go(func() { c.patrol(ctx) })
-	wg.Go(func() { c.store.ProveDates(ctx) })
+	wg.Go(func() { c.proveDates(ctx) })
 	select {
 	case err := <-c.stopped:
 		return err

@@ -108,6 +108,16 @@ func clockSpread(ctx context.Context, store objstore.Store) time.Duration {
 	return max(slices.Max(atLeast)-slices.Min(atMost), 0)
 }
 
+// proveDates tries the store's dates once the bucket may be written to, since the trial stores a probe.
+func (c *Cluster) proveDates(ctx context.Context) {
+	for c.ReadOnly() {
+		if backoff.Sleep(ctx, acceptPoll) != nil {
+			return
+		}
+	}
+	c.store.ProveDates(ctx)
+}
+
 // A moment is a time on both clocks.
 type moment struct {
 	own   time.Time
