@@ -11,3 +11,5 @@ See [catalog-limits.md](catalog-limits.md), and [R1](bug-r1-nearly-full-for-ever
 It now has a producer wait at the full catalog, and fails if they write on. `TestASmallCatalogIsNotFilledAndAnOperatorFreesIt` covers `tarn limits`.
 
 **Cost.** The last 15% of the quota takes no events. A catalog that something other than Tarn fills beyond 90% can still need a larger quota.
+
+**An outside etcd that a neighbour fills** still stops joins and deletions. Only argued: a join that stores no generation cannot fence its predecessor, and a deletion without its write would not stop the commits under way.

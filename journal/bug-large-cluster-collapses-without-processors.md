@@ -32,7 +32,7 @@ Holding tails back only at brokers with backpressure sent the parts to the other
 
 **Cost.** In such an overload, and for 30 s after, a silent broker stays listed for 10 s, and a starved one that is also sick keeps its work. Union reads of lagging tables time out. Each starved broker renews two more leases every 3 s.
 
-**Still open.** No run was on time again when it ended. These cores hardly carried the lower rate before the surge either, and the busiest brokers kept their backlog. Compactors are still avoided in turn.
+**Still open.** No run was on time again when it ended. These cores hardly carried the lower rate before the surge either, and the busiest brokers kept their backlog. A last run, at 8,000 and with a load of 170, was late from its start, and so says nothing either. Compactors are still avoided in turn.
 
 **Tests.** `TestALateRenewalTakesABrokerOutUnlessManyAreStarved`, `TestNoLaneMovesForBalanceUntilAnOverloadIsOver`, `TestAnOverwhelmedNodeKeepsItsWorkAndASickOneBesideItDoesNot`,
 `TestOnlyALargeTailWaitsForAnOverloadToEnd` and `TestAnOverloadedBrokerMakesFewPlansAtOnceAndGoesOnToTheNext`.

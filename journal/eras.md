@@ -49,3 +49,8 @@ In virtual time, of 240 nodes that start at once one rolls forward, and one agai
   not even to end the era, and waited for ever. It now stops, and starts afresh.
 - That a node which finds a proof gets to write the seal. Its other work saw the proof first, and cancelled that write. The node asked for a restore, which found the catalog healthy.
 - That a band with claims and no entries has lost them. Its topics may have been deleted.
+
+## Why a stall of an outside etcd still ends the era
+
+[Breaks](bug-a-quick-put-back-passes.md) now show every restart, so silence could count only after 30 s, as with the bundled catalog. Behind a gRPC proxy, though, silence is the only sign, and that would trade some seconds for lost events.
+A long lease whose time has kept running might show that etcd has not restarted. That rests on how each version restores leases, and was not built.
