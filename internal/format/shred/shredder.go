@@ -138,6 +138,8 @@ type Row struct {
 	Planned bool
 	// Lacks means that it is Unfit only because the column of a field's name cannot hold its value, or two versions could.
 	Lacks bool
+	// Unplaced means that it Lacks, and has a Protobuf field that its plan could not borrow.
+	Unplaced bool
 	// Approximate means that it has an Extra for a cell that is not exact: see approximate.go.
 	Approximate bool
 	// NamedLater means that a cell has another version's symbol for an enum's number, where it may have had digits.
@@ -385,6 +387,7 @@ func (s *Shredder) fillColumns() Row {
 		s.unfit = append(s.unfit, s.lack...)
 	}
 	row := Row{Planned: planned || s.namesForeign(), Lacks: lacks, Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
+	row.Unplaced = lacks && s.metUnknownField
 	row.Approximate = s.approximate
 	row.NamedLater = s.namedLater
 	if len(s.unfit) > 0 {

@@ -145,3 +145,8 @@ func TestARecordThatEntersAndLeavesAUnionHasWhatItsReadersGet(t *testing.T) {
 		}
 	})
 }
+
+// In this story a row has borrowed a message, which is then renamed and loses a member as the cluster is upgraded.
+func TestAnUpgradeKeepsABorrowedCellThatTheNewestVersionHasDropped(t *testing.T) {
+	tell(t, 9239, shred.Protobuf, true)
+}

@@ -279,7 +279,8 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte, commitMillis int64) sh
 	}
 	row := read()
 	filled, lost := r.compareCells(row)
-	if r.Replace && (row.Planned || value == nil) {
+	// A borrowed cell that this reading has no place for was not wrong, so it stays.
+	if r.Replace && (row.Planned || value == nil) && !(lost && row.Unplaced) {
 		return r.replace(old, row, filled || lost)
 	}
 	if lost { // perhaps only an empty list that the release of format level 2 gave it
