@@ -148,6 +148,10 @@ func TestARestoreFromAnOldFileKeepsTheEventsFromJustBeforeARestart(t *testing.T)
 // lostAfterASweep returns an error if a restore from an old file does not bring back what was consumed.
 func (w *world) lostAfterASweep(write func()) error {
 	w.Witnesses = true
+	return w.lostWithAnyClaims(write)
+}
+
+func (w *world) lostWithAnyClaims(write func()) error {
 	file, _ := w.fileThatTheSweepOvertakes()
 	write()
 	w.Pass(unsweptGenerations)
@@ -166,6 +170,13 @@ func TestARestoreFromAnOldFileKeepsTheEventsOfASlowWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.Must(w.lostAfterASweep(w.passASlowWriter))
+	})
+}
+
+func TestARestoreFromAnOldFileKeepsASlowWritersEventsOfLevel4(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		knownbug.Shows(t, w.lostWithAnyClaims(w.passASlowWriter))
 	})
 }
 
