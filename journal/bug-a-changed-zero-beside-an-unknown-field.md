@@ -10,6 +10,8 @@
 
 **Not chosen.** Borrowing nothing would show a zero in place of a value that the row does have.
 
-**Cost.** Up to 16 more shredders for a file with such rows. A row beyond those keeps its error. So does one whose list has such a field in only some elements.
+**Cost.** Up to 16 more shredders for a file with such rows.
+
+**Still open.** [A row beyond those](../docs/reference/known-issues/wrong-protobuf-row-with-an-unknown-field-misses-backfills.md) keeps its error. So does one whose list has such a field in only some elements. That needs a zero for each element, and was not tried.
 
 **Test.** `TestARowWithAnUnknownFieldStillGainsOnceItsZeroHasChanged`.
