@@ -16,8 +16,13 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 | Idempotent Java 1.1 and 2.0 producers got `OUT_OF_ORDER_SEQUENCE_NUMBER` after 40 s without the store | 5 of 8, in one run |
 | Cooperative librdkafka groups whose members had restarted every 2 to 10 s were still behind a minute later. It looks like a chain of session timeouts | 7 of 16 groups. Kafka was not compared |
 | With one of two store nodes paused, a Produce timed out after 8.5 s | About 1 in 350 |
-| JSON Schema's `anyOf: [integer, {}]` gave a valid string a null and an error. Debezium's `Time`, changed to `MicroTime`, mixed units in one column | Once each |
 | A restore past a damaged image, or from a file, skipped and salvaged hundreds of offsets though every segment was there | Three times |
+| With an outside etcd 85% full, `tarn consume -g` failed or timed out | Three of three |
+| After an upgrade, a restore from a file brought a deleted topic back as `tarn_recovered_` | Once |
+| A paused broker beside a slow catalog stopped a healthy zone for 33 s | Once in four |
+| kafka-python's members exited under kills and cuts, once with `KafkaConnectionError`. Kafka was not compared | Three times |
+| A topic that was made again with fewer partitions stalled cooperative kafka-python and Java for five minutes. franz-go read nothing of it. Kafka was not compared | In each try |
+| Spark's `d > 5` differed between `live` and `tables` for a file with only NaN. ClickHouse failed on a nested member named `null` | Once each |
 
 The first two rows fit two bugs of groups that have since been fixed: a static member that restarts between two cooperative rounds, and a topic that is deleted as it is assigned. That they were the causes is not shown.
 
@@ -32,15 +37,15 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 
 ## Understood
 
-- With a slow store, a Produce can be acknowledged up to 8 s after its right was revoked, where promise 58 says five. Lent keys outlive a revocation by 15 minutes.
-- Readers of `__consumer_offsets` see all groups' and topics' names. A client that makes its connections look slow bears on avoiding a broker.
+- Lent keys outlive a revocation by 15 minutes.
+- A user who is granted `__consumer_offsets` by name sees all groups' and topics' names, as on Kafka. A client that makes its connections look slow bears on avoiding a broker.
 - A restore from an old file only salvages the unfolded events of newer topics and partitions, and calls compacted offsets lost. With a very short grace period it [might take a claim that was cut](bug-restore-from-an-old-file-loses-the-tail.md).
 - An idle cluster notices lost backups only after five minutes, and `tarn check` does not report them.
 - A gRPC proxy before an outside etcd can hide a quick put-back. A group's generation can repeat after a put-back.
 - One broker that is cut off from its peers delays everybody by seconds. A damaged entry stops an upgrade inside its pause.
 - Deleted rows stay in SQL for hours in a table of terabytes. Above 85% of the catalog's quota, DeleteRecords is refused.
 - A slow consumer that reconnects for every fetch may never get a partition's backlog.
-- The largest requests take a small broker past its memory. A member of an outside etcd that has an old disk votes.
+- A broker's budgets add up to about 1.5 times its memory, though a mixed load at 512 and 1,024 MiB stayed within it. A member of an outside etcd that has an old disk votes.
 - In the work that is set aside, a lost zone took about 70 s, a capped link delayed everybody, and by reading an old broker that sleeps through an upgrade and a restore can give a stale end. Today's code may do the same.
 - A broker that was out of the routing for under two seconds [forgets that](bug-a-broker-removes-the-evidence-of-its-absence.md), if all the others also leave before it is back.
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
@@ -48,6 +53,7 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 - After a restore, a fetch at the old site's own end still shows its old high watermark.
 - Damage to both copies of the counter of producer ids, or to the generation and the horizon together, needs a restore. So does a damaged value that was written as a new revision.
 - A librdkafka member that runs on through the deletion of its topic can carry its position over to a namesake, and skip its first events.
-- A query for a new enum symbol misses rows until their backfill. `_kafka_key_text` is null for a Protobuf key whose nested messages take over 32 KiB.
 - `tarn user delete` of oneself leaves one's ACLs, and says so. `tarn consume --from=-0` prints everything.
 - By reading, two seconds of other brokers' writes turn off the check of disputed routing for ten minutes, and a Spark stream with `availableNow` cannot restart once its first snapshot has expired.
+- After a restore from a file, inferred columns lose their names until a backfill. With a catalog that takes 0.7 s, some zones mostly get `NOT_LEADER_OR_FOLLOWER`.
+- On Amazon, segments' names cannot spread over S3's partitions, and the sweep lists all tables in one stream. The store's address for the vote on time is wrong in China. A load of a table ignores `snapshots=refs`.
