@@ -386,3 +386,24 @@ func TestAnApplicationCommitsNoOldOffsetForANamesakeThatIsAsLong(t *testing.T) {
 	})
 	knownbug.Shows(t, verdict)
 }
+
+// It had read further than it had committed when it lost the partition.
+func TestAStandbyWithAnOffsetThatItNeverCommittedIsNotRefusedForGood(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		b.onlyIfHeld = true
+		members := w.shareOut(b, []int32{0}, nil)
+		w.commit(b, members[0], 10)
+		w.shareAmong(b, members, nil, []int32{0})
+		w.commit(b, members[1], 80)
+		for range 3 {
+			verdict = w.try(b, members[0], 12)
+		}
+		if verdict != nil {
+			w.expectOutcome(verdict, kerr.RebalanceInProgress)
+		}
+		w.expect(b, 80)
+	})
+	knownbug.Shows(t, verdict)
+}
