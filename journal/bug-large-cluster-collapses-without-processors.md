@@ -36,3 +36,5 @@ Holding tails back only at brokers with backpressure sent the parts to the other
 
 **Tests.** `TestALateRenewalTakesABrokerOutUnlessManyAreStarved`, `TestNoLaneMovesForBalanceUntilAnOverloadIsOver`, `TestAnOverwhelmedNodeKeepsItsWorkAndASickOneBesideItDoesNot`,
 `TestOnlyALargeTailWaitsForAnOverloadToEnd` and `TestAnOverloadedBrokerMakesFewPlansAtOnceAndGoesOnToTheNext`.
+
+**What the fix broke.** Both new keys first held a plain announcement. Independent testing saw earlier builds of level 5 list a starved broker twice, which stopped Java producers. They now have a tag of their own, which those builds ignore.

@@ -29,13 +29,13 @@ type announcement struct {
 func brokerKey(id int32) string { return fmt.Sprintf("%s%010d", brokerPrefix, id) }
 
 func (r *Router) announce(ctx context.Context) {
-	value := brokerFormat.Marshal(announcement{Broker: r.cfg.Self, MaxLevel: level.Newest, WriterEvents: r.cfg.WriterEvents})
+	own := announcement{Broker: r.cfg.Self, MaxLevel: level.Newest, WriterEvents: r.cfg.WriterEvents}
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	if r.cfg.Starved != nil {
-		beside.Go(func() { r.announceStarvation(ctx, value) })
+		beside.Go(func() { r.announceStarvation(ctx, own) })
 	}
-	r.cfg.Cluster.Announce(ctx, brokerKey(r.cfg.Self.ID), value, brokerTTL)
+	r.cfg.Cluster.Announce(ctx, brokerKey(r.cfg.Self.ID), brokerFormat.Marshal(own), brokerTTL)
 }
 
 // DecodeAnnouncement names the broker of one of the Announcements, and returns the

@@ -2,6 +2,7 @@ package route
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -48,7 +49,11 @@ func decodeItem(item catalog.Item) (routingItem, error) {
 		return decoded, planFormat.Unmarshal(item.Value, decoded.plan)
 	}
 	var a announcement
-	if err := brokerFormat.Unmarshal(item.Value, &a); err != nil {
+	format := brokerFormat
+	if strings.HasPrefix(item.Key, starvedPrefix) || strings.HasPrefix(item.Key, stayingPrefix) {
+		format = starvedFormat
+	}
+	if err := format.Unmarshal(item.Value, &a); err != nil {
 		return decoded, err
 	}
 	decoded.announcement = &a

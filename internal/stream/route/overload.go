@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -34,13 +35,17 @@ const (
 	fedTime      = 30 * time.Second
 )
 
+// starvedFormat is that of both keys. A broker that does not know them would take an announcement there for a second broker.
+var starvedFormat = envelope.Format{Tag: "BS", Version: 1}
+
 // Overwhelmed reports whether this broker is starved in an overloaded cluster. No other would do its work better.
 func (r *Router) Overwhelmed() bool {
 	return r.starved.Load() && r.news.Load().overloaded
 }
 
-// announceStarvation keeps this broker's two keys for that until ctx ends. value is its announcement.
-func (r *Router) announceStarvation(ctx context.Context, value []byte) {
+// announceStarvation keeps this broker's two keys for that until ctx ends.
+func (r *Router) announceStarvation(ctx context.Context, own announcement) {
+	value := starvedFormat.Marshal(own)
 	starved := passingKey{router: r, key: fmt.Sprintf("%s%010d", starvedPrefix, r.cfg.Self.ID), value: value}
 	staying := passingKey{router: r, key: stayingKey(r.cfg.Self.ID), value: value}
 	defer starved.set(ctx, false)

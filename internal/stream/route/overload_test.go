@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/golden"
 )
 
 // A famine is running brokers, of which the first few are starved.
@@ -108,6 +109,20 @@ func TestNoLaneMovesForBalanceUntilAnOverloadIsOver(t *testing.T) {
 		time.Sleep(time.Minute)
 		if moved(before, f.routers[0].Current().ids()) == 0 {
 			t.Error("none has moved afterwards")
+		}
+	})
+}
+
+// It takes every announcement under the prefix for a broker, and would list this one twice.
+func TestABuildThatKnowsNoStarvedBrokersFindsNoAnnouncementInTheirKeys(t *testing.T) {
+	golden.Equal(t, "starved.golden", starvedFormat.Marshal(announcement{Broker: Broker{ID: 1, Host: "host", Port: 9092}}))
+	inFamine(t, minStarved, func(t *testing.T, f *famine) {
+		f.starve(minStarved)
+		view := must(f.routers[0].cfg.Catalog.Read(t.Context(), catalog.Latest, catalog.Prefix(starvedPrefix), catalog.Prefix(stayingPrefix)))
+		for _, items := range view.Ranges {
+			if len(items) != minStarved || brokerFormat.Unmarshal(items[0].Value, new(announcement)) == nil {
+				t.Errorf("there are %d keys, or they hold announcements", len(items))
+			}
 		}
 	})
 }
