@@ -10,3 +10,5 @@ The loser's first look can be the lucky one. So a turn also goes by its usual co
 **Cost.** On a slow catalog, a knock that leads to no takeover holds up the band's other writers for longer: still a third of the time at most.
 
 **Test.** `TestABrokerThatIsCutOffGetsItsTurnsThoughTheCatalogIsSlow`, which failed three runs of five before.
+
+**Still open.** Independent testing cut three brokers from each other, and one zone waited for 31 to 83 s, against 39 to 51 s before this fix, in six runs each. A long wait earns no earlier turn. No fix was tried.

@@ -67,7 +67,11 @@ func TestALeaderThatLosesLargePacketsGivesUpTheLead(t *testing.T) {
 
 	leader, _ := c.roles()
 	path.sick.Store(leader)
+	began := time.Now()
 	during := c.put("during", make([]byte, 32<<10))
+	if waited := time.Since(began); waited > 30*time.Second {
+		t.Errorf("nothing was written for %v, which outlasts a client's request", waited)
+	}
 	path.sick.Store(nil)
 	c.wantKept("before", before)
 	if got := c.get("during").Revision; got < during {

@@ -2,6 +2,7 @@ package sequence_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestATableThatCatchesUpDuringACheckpointIsNoLongerRefused(t *testing.T) {
@@ -113,5 +115,32 @@ func TestABandWithSeveralBusyWritersIsRefusedNoSoonerThanAnother(t *testing.T) {
 		if lasted := time.Since(began); lasted < promised || lasted >= 2*promised {
 			t.Errorf("producers went on for %v, want a little over %v", lasted, promised)
 		}
+	})
+}
+
+// Each of the default 240 spills would have to last for 45 s. The first here is not spaced, so this times the second.
+func TestABandWithVeryManyWritersIsRefusedNoSoonerThanAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writers, promised = 60, 3 * time.Hour / 240
+		r := newRig(t)
+		r.hint.Store(1)
+		for id := range int32(writers) {
+			r.start(1+id, sequence.Config{MaxBacklog: 2})
+		}
+		orders, began := r.brokers[0].create("orders", 1), time.Now()
+		var producers sync.WaitGroup
+		for _, b := range r.brokers {
+			producers.Go(func() {
+				for time.Since(began) < promised && b.produce(event(orders, 0, record.NoProducer, 0)).Err == nil {
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		}
+		producers.Wait()
+		var verdict error
+		if lasted := time.Since(began); lasted < promised {
+			verdict = fmt.Errorf("producers were refused after %v, and %d checkpoints", lasted, r.count("ingest_checkpoints_total"))
+		}
+		knownbug.Shows(t, verdict)
 	})
 }

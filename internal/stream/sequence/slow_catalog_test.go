@@ -14,6 +14,9 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/ingest/ingesttest"
 )
 
+// longestWait is how long a producer may go without an acknowledgement.
+const longestWait = 25 * time.Second
+
 // slowCatalog makes a call take 0.3 s on average.
 func (q *quartet) slowCatalog() {
 	for _, b := range q.brokers {
@@ -28,10 +31,13 @@ func TestASequencerWithoutTheCatalogIsReplacedThoughTheCatalogIsSlow(t *testing.
 		q.cut()
 		sent := time.Now()
 		for q.brokers[1].produce(event(q.topic, 1, 2, q.next[1])).Err != nil {
-			if time.Since(sent) > clientTimeout {
+			if time.Since(sent) > longestWait {
 				q.t.Fatal("a producer that pauses between its tries gets nothing written")
 			}
 			time.Sleep(pause)
+		}
+		if waited := time.Since(sent); waited > longestWait {
+			q.t.Errorf("the producer waited for %v", waited)
 		}
 	})
 }
@@ -58,6 +64,9 @@ func TestABrokerThatIsCutOffGetsItsTurnsThoughTheCatalogIsSlow(t *testing.T) {
 		for range 10 {
 			q.write(1)
 			time.Sleep(15 * time.Second)
+		}
+		if q.worst[1] > longestWait {
+			q.t.Errorf("a producer waited for %v", q.worst[1])
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const self, other, third int32 = 1, 2, 3
@@ -172,4 +173,20 @@ func (d *drive) insistsWithSuccess() bool {
 		}
 	}
 	return false
+}
+
+func TestAThirdBrokerGetsATurnWhileTwoTakeTheBandFromEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDrive(t)
+		verdict := errors.New("its writer has insisted for a minute, and it has not tried for the band")
+		for began := time.Now(); verdict != nil && time.Since(began) < time.Minute; time.Sleep(minTruce / 6) {
+			turn := time.Since(began) / minTruce
+			seen := heldBy([]int32{other, third}[turn%2], time.Since(began)%minTruce)
+			if d.ask(Nobody, true, seen, other) != doNothing {
+				verdict = nil
+			}
+			d.replies = nil
+		}
+		knownbug.Shows(t, verdict)
+	})
 }
