@@ -124,7 +124,10 @@ func (c *freeSchemasCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong
 				return err
 			}
 		}
-		schemas, purge, err := usage.PlanSchemas(ctx, member, c.Owner, c.Subjects, log)
+		announce := func(topics, schemas int) {
+			fmt.Fprintf(os.Stderr, "Reading the table files of %d topics, to keep any of %d schemas that events name.\n", topics, schemas)
+		}
+		schemas, purge, err := usage.PlanSchemas(ctx, member, store, c.Owner, c.Subjects, announce, log)
 		if err != nil {
 			return err
 		}

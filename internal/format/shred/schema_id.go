@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/google/uuid"
@@ -54,6 +55,22 @@ func parseSchemaName(b []byte, inHeader bool) (name SchemaName, size int) {
 		return SchemaName{GUID: uuid.UUID(b[1:guidBytes])}, guidBytes
 	}
 	return SchemaName{}, 0
+}
+
+// EachSchemaName visits whatever a consumer could take for the name of a schema in an event.
+func EachSchemaName(key, value []byte, headers iter.Seq2[[]byte, []byte], visit func(SchemaName)) {
+	try := func(b []byte, inHeader bool) {
+		if name, _ := parseSchemaName(b, inHeader); name != (SchemaName{}) {
+			visit(name)
+		}
+	}
+	try(key, false)
+	try(value, false)
+	for name, header := range headers {
+		if string(name) == SchemaHeader || string(name) == KeySchemaHeader {
+			try(header, true)
+		}
+	}
 }
 
 // A Sighted schema is one that events name, and that their table's layout lacks, or lacks a message of.

@@ -24,6 +24,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 const (
@@ -96,13 +97,45 @@ func open(ctx context.Context, c *cluster.Cluster, log *slog.Logger) (*topic.Reg
 }
 
 // PlanSchemas returns what a purge would remove, and the registry that carries it out.
-func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix string, log *slog.Logger) (*schema.Registry, schema.Purge, error) {
-	topics, schemas, tables, err := open(ctx, c, log)
+// It calls announce before it reads the tables' files, which may take long.
+func PlanSchemas(ctx context.Context, c *cluster.Cluster, store objstore.Store, user, subjectPrefix string,
+	announce func(topics, schemas int), log *slog.Logger,
+) (*schema.Registry, schema.Purge, error) {
+	schemas, purge, err := planByLayouts(ctx, c, user, subjectPrefix, log)
+	if err != nil || len(purge.Schemas) == 0 {
+		return schemas, purge, err
+	}
+	topics, err := topic.Open(ctx, c.Catalog(), c, log)
 	if err != nil {
 		return nil, schema.Purge{}, err
 	}
-	if err := checkAllListed(topics.Current(), tables); err != nil {
-		return nil, schema.Purge{}, fmt.Errorf("%w, so no schema is known to be unused; delete that topic first, or raise the limit on schemas", err)
+	all := topics.Current().All()
+	announce(len(all), len(purge.Schemas))
+	named := newSearch(c.Catalog(), store, schemas.Current(), purge.Schemas)
+	if err := named.readTables(ctx, all); err != nil {
+		return nil, schema.Purge{}, err
+	}
+
+	// Tables may have taken up more schemas meanwhile.
+	schemas, purge, err = planByLayouts(ctx, c, user, subjectPrefix, log)
+	if err != nil {
+		return nil, schema.Purge{}, err
+	}
+	unused := schema.Purge{Subjects: purge.Subjects}
+	for _, id := range purge.Schemas {
+		if s := schemas.Current().ByID(id); s != nil && named.isUnused(id) {
+			unused.Schemas = append(unused.Schemas, id)
+			unused.Bytes += int64(len(s.Text))
+		}
+	}
+	return schemas, unused, nil
+}
+
+// planByLayouts spares only the schemas that layouts list.
+func planByLayouts(ctx context.Context, c *cluster.Cluster, user, subjectPrefix string, log *slog.Logger) (*schema.Registry, schema.Purge, error) {
+	_, schemas, tables, err := open(ctx, c, log)
+	if err != nil {
+		return nil, schema.Purge{}, err
 	}
 	var inTable []shred.SchemaName
 	for _, table := range tables {
@@ -118,19 +151,6 @@ func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix st
 	}
 	purge, err := schemas.PlanPurge(ctx, schema.Selection{User: user, SubjectPrefix: subjectPrefix, InTable: inTable})
 	return schemas, purge, err
-}
-
-// checkAllListed fails if some topic's events may name a schema that its table does not list.
-func checkAllListed(topics *topic.Set, tables map[topic.ID]*index.Table) error {
-	for _, t := range topics.All() {
-		if t.Config.TableColumns() == topic.ColumnsNone {
-			return fmt.Errorf("topic %s has %s=%s, and its events may name any schema", t.Name, topic.TableColumns, topic.ColumnsNone)
-		}
-		if table := tables[t.ID]; table != nil && !schema.ListsAllNamed(table.Layout) {
-			return fmt.Errorf("the events of topic %s name more schemas of other topics than its table lists", t.Name)
-		}
-	}
-	return nil
 }
 
 // PlanGroups returns the groups without members that are a user's and begin with a prefix. Either may be empty.

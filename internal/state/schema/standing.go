@@ -158,8 +158,3 @@ func (r *Registry) standingOf(subject, topicName string, topics *topic.Set) stan
 	}
 	return shared
 }
-
-// ListsAllNamed reports whether a layout has every schema that its table's events have named.
-func ListsAllNamed(l shred.Layout) bool {
-	return len(l.Foreign) < maxForeign && len(l.ForeignKeys) < maxForeign
-}
