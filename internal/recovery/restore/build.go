@@ -74,6 +74,7 @@ type builder struct {
 	strayFiles              map[topic.ID][]strayFile
 	unplaced                map[laneSlot]record.Offset // the stray records of slots that no image knows of
 	forks, passedOver       []backup.Fork
+	passedHoles             map[cluster.Generation]map[topic.ID][]backup.Hole // what the restores of passedOver skipped, by Since
 	forksGuessed            bool
 	earlierEntries          int // how many the lanes have withSegments
 	salvage                 salvage
@@ -114,12 +115,13 @@ func build(ctx context.Context, cfg Config, store objstore.Store, epoch cluster.
 		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{},
 		newest: map[lane.Band]*lane.BandEntry{}, unsettled: map[segment.Ref]bool{},
 		strayFiles: map[topic.ID][]strayFile{}, unplaced: map[laneSlot]record.Offset{},
+		passedHoles: map[cluster.Generation]map[topic.ID][]backup.Hole{},
 	}
 	for _, step := range []func(context.Context) error{
 		// What the images and the claims say.
 		b.survey, b.copyKeys, b.readForks, b.readTables, b.readEntries, b.readEarlierEntries, b.inferEnds,
 		// What the bucket has beyond that.
-		b.readStrayFiles, b.noteFarFiles, b.settleStranded, b.revive, b.noteFiledEnds, b.readStrayStarts, b.readStrayBlocks,
+		b.readStrayFiles, b.noteFarFiles, b.settleStranded, b.revive, b.noteFiledEnds, b.readStrayStarts, b.readStrayBlocks, b.boundMoved,
 		// The result.
 		b.advanceTables, b.relocateTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.stageBands, b.limitStarts, b.carryGroups,
 	} {

@@ -4,11 +4,14 @@ package restore
 // from its fork, in the same slots, but with positions that were given out anew.
 
 import (
+	"context"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // epochPositions is more than a band has in a lifetime.
@@ -44,20 +47,18 @@ func (b *builder) inHistory(stranded []*lane.BandEntry) (epochs [][]*lane.BandEn
 
 // fitsForks reports whether a claim lies after the fork that began its epoch, and before the later ones up to the newest claim.
 func (b *builder) fitsForks(claim, newest *lane.BandEntry) bool {
-	var own *backup.Fork
 	var earlier, later []backup.Fork
 	for _, fork := range b.passedOver {
 		switch {
 		case fork.Since <= generationOf(claim) && fork.Revived && fork.RevivedFrom == nil:
 			return false // its slots may be other topics'
 		case fork.Since <= generationOf(claim):
-			own = &fork
 			earlier = append(earlier, fork)
 		case fork.Since <= generationOf(newest):
 			later = append(later, fork)
 		}
 	}
-	if own == nil && epochOf(claim) != b.Root.Cluster.Epoch || later == nil && epochOf(claim) != epochOf(newest) {
+	if earlier == nil && epochOf(claim) != b.Root.Cluster.Epoch || later == nil && epochOf(claim) != epochOf(newest) {
 		return false // that fork is lost
 	}
 	for _, id := range claim.Band.Lanes() {
@@ -66,18 +67,80 @@ func (b *builder) fitsForks(claim, newest *lane.BandEntry) bool {
 			for partition, slot := range tenant.Partitions() {
 				run := runs[slot]
 				givenUp := slices.ContainsFunc(later, func(f backup.Fork) bool { return run.End > f.Ends[tenant.Topic.ID].At(partition) })
-				another := own != nil && int(partition) >= len(own.Ends[tenant.Topic.ID])
-				moved := slices.ContainsFunc(earlier, func(f backup.Fork) bool {
-					first, wasRevived := f.RevivedFrom[tenant.Topic.ID]
-					return wasRevived && partition >= first
-				})
-				if run.End > run.First && (givenUp || another || moved) {
+				moved := slices.ContainsFunc(earlier, func(f backup.Fork) bool { return lostSlot(f, tenant.Topic.ID, partition) })
+				if run.End > run.First && (givenUp || moved) {
 					return false
 				}
 			}
 		}
 	}
 	return true
+}
+
+// lostSlot reports whether a restore lacked a partition, or made it again elsewhere. From then on
+// its former slot may be another topic's, whatever later restores have.
+func lostSlot(f backup.Fork, id topic.ID, partition int32) bool {
+	first, wasRevived := f.RevivedFrom[id]
+	return wasRevived && partition >= first || int(partition) >= len(f.Ends[id])
+}
+
+// boundMoved has the offsets skipped that a partition may have given out in another slot, after a restore
+// that is passed over. Nothing tells which slot that was, so the busiest one stands in.
+func (b *builder) boundMoved(context.Context) error {
+	if len(b.passedOver) == 0 {
+		return nil
+	}
+	most := b.mostInAnySlot()
+	for id, t := range b.tables {
+		resumed := map[int32]record.Offset{} // where the moved partitions went on
+		for _, fork := range b.passedOver {
+			if len(fork.Ends[id]) == 0 {
+				continue // the topic did not outlive that restore, or came later
+			}
+			for partition := range t.Partitions {
+				if end, moved := resumed[partition]; moved || lostSlot(fork, id, partition) {
+					resumed[partition] = max(end, fork.Ends[id].At(partition))
+				}
+			}
+			for _, h := range b.passedHoles[fork.Since][id] {
+				if end, moved := resumed[h.Partition]; moved {
+					resumed[h.Partition] = max(end, h.End)
+				}
+			}
+		}
+		for partition, end := range resumed {
+			laneID, slot := t.Place(partition)
+			l := b.lanes[laneID]
+			l.claimed[slot] = max(l.claimed[slot], max(end, l.given[slot])+most)
+		}
+	}
+	return nil
+}
+
+// mostInAnySlot returns the most records that one slot has in stray blocks, or in later epochs' claims.
+func (b *builder) mostInAnySlot() (most record.Offset) {
+	for _, count := range b.unplaced {
+		most = max(most, count)
+	}
+	for _, l := range b.lanes {
+		most = max(most, slices.Max(l.stray[:]))
+	}
+	claimed := map[laneSlot]record.Offset{}
+	for _, sequel := range b.sequels {
+		for _, claim := range sequel.Stranded {
+			if epochOf(claim) == b.Root.Cluster.Epoch {
+				continue
+			}
+			for _, id := range claim.Band.Lanes() {
+				for slot, run := range claim.Lane(id).Runs {
+					at := laneSlot{id, lane.Slot(slot)}
+					claimed[at] += run.End - run.First
+					most = max(most, claimed[at])
+				}
+			}
+		}
+	}
+	return most
 }
 
 // addClaim is addBandEntry for a claim of any epoch.

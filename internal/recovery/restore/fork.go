@@ -39,6 +39,7 @@ func (b *builder) readForks(ctx context.Context) error {
 		}
 		if len(forks) > 0 {
 			began := forks[len(forks)-1]
+			b.passedHoles[began.Generation] = began.Holes
 			b.passedOver = append(b.passedOver, backup.Fork{
 				Generation: b.epoch.Generation(), Since: began.Generation, Ends: began.Ends, Revived: began.Revived, RevivedFrom: began.RevivedFrom,
 			})

@@ -9,6 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -264,6 +265,59 @@ func TestASecondRestoreFromAFileKeepsTheTailThoughTheFirstMadeATopicAgain(t *tes
 			for at := range after.events {
 				if at.topic == unfiled.Name {
 					t.Errorf("%v has another topic's event", at)
+				}
+			}
+		})
+	}
+}
+
+func TestARestoreFromANewerFileKnowsThatAPartitionHasMoved(t *testing.T) {
+	for _, c := range []struct{ revived, restoreBetween bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			const partitions = 2 * lane.Slots
+			w := newWorld(t)
+			older := must(backup.Take(w.ctx, w.Catalog))
+			if c.revived {
+				w.Create("idle", 3*lane.Slots) // or the partitions are made again in their own slots
+			}
+			w.Must(w.Topics.Grow(w.ctx, w.a.ID, partitions))
+			if c.revived {
+				w.Produce(w.Topics.Current().ByID(w.a.ID))
+				w.fold(w.Topics.Current().ByID(w.a.ID))
+			}
+			newer := must(backup.Take(w.ctx, w.Catalog))
+
+			w.restoreFromFile(older)
+			var salaries *topic.Topic
+			if !c.revived {
+				salaries = w.Create("salaries", partitions)
+				w.Must(w.Topics.Grow(w.ctx, w.a.ID, partitions))
+			}
+			if c.restoreBetween {
+				w.recorder = w.newRecorder()
+				w.record()
+				w.restore()
+			}
+			if salaries != nil {
+				w.Produce(salaries)
+			}
+			for range 3 {
+				w.Produce(w.Topics.Current().ByID(w.a.ID))
+			}
+			before := w.consume()
+
+			w.restoreFromFile(newer)
+			after := w.consume()
+			for at, value := range after.events {
+				if at.topic == w.a.Name && before.events[at] != value {
+					t.Errorf("%+v: %v had %q, and now has %q", c, at, before.events[at], value)
+					break
+				}
+			}
+			for at, end := range before.ends {
+				if at.topic == w.a.Name && after.ends[at] < end {
+					t.Errorf("%+v: %v ended at %d, and goes on from %d", c, at, end, after.ends[at])
+					break
 				}
 			}
 		})
