@@ -18,3 +18,12 @@ A default or an alias that a later bare record adds reaches the union's rows in 
 **Wrong guess.** That any column under one of a field's aliases has all of it. Two of 500 random histories (seeds 275 and 438) copied a former name's struct, which lacked a newer member, and gave that its default.
 
 **Tests.** `TestARecordThatEntersAndLeavesAUnionHasWhatItsReadersGet`, `TestABranchTakesARenamedRecordFromTheColumnThatHasAllItsMembers`, `TestTheBranchOfAUnionHasTheRowsFromWhenItWasTheWholeValue` and `TestTheBranchOfAUnionReadsABareRecordAsItsReadersDo`.
+
+## What the fix broke
+
+Independent testing of it found two wrong values, where there had been nulls.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| Rows of `sales.Order` were in the branch of `purchases.Order` | The search by full names took short ones too. It no longer does | `TestABareRecordTakesTheBranchOfItsFullName` |
+| A name that had passed to another field had the former's values in the branch | The rows' own member was taken by name. Now only if the column of that name has it | `TestANameThatHasPassedOnMeansTheLatestFieldInABranchToo` |

@@ -89,7 +89,7 @@ func (l lowering) branchFor(whole, record occurrence) (_ occurrence, found bool)
 	if whole.stored.Wire == wireUnion {
 		branches = whole.members()
 	}
-	for _, s := range []Schema{{}, l.schemas[l.layout.Plans[l.plan].SchemaID]} {
+	for _, s := range []Schema{{Elsewhere: true}, l.schemas[l.layout.Plans[l.plan].SchemaID]} {
 		names := recordNames(record.parsed, s)
 		isRecords := func(name string) bool { return slices.Contains(names, name) }
 		for _, b := range branches {
@@ -144,7 +144,7 @@ func (l lowering) sourceOf(field occurrence, from *column.Node) *column.Node {
 	// The rows' own field comes first. Its copy under a former name may lack members, or be too narrow.
 	if own != nil {
 		for _, name := range avroNames(field) {
-			if member := own.value().member(name); member != nil {
+			if member := own.value().member(name); member != nil && (name != field.stored.Name || !l.hasLostName(member, from)) {
 				return typedNode(l.tree, member.Column)
 			}
 		}
@@ -157,6 +157,12 @@ func (l lowering) sourceOf(field occurrence, from *column.Node) *column.Node {
 		}
 	}
 	return nil
+}
+
+// hasLostName reports whether the name of one of the rows' own fields has passed to another.
+func (l lowering) hasLostName(member *Field, parent *column.Node) bool {
+	holder, known := l.holderOf(parent, member.Name), l.origins[l.plan]
+	return holder != nil && known[holder.ID] != known[member.Column]
 }
 
 func (l lowering) copy(field occurrence, to, from *column.Node) {

@@ -183,3 +183,18 @@ func TestABranchTakesARenamedRecordFromTheColumnThatHasAllItsMembers(t *testing.
 	newNamedTable(t, shred.Schema{Text: order("at", "", "")}, shred.Schema{Text: order("place", `"at"`, floor)}).fold("\x02\x02\x06").
 		register(shred.Schema{Text: `["string",` + order("site", `"at","place"`, floor) + `]`}).backfill().want("value.Order.site.floor", "int: 3")
 }
+
+func TestABareRecordTakesTheBranchOfItsFullName(t *testing.T) {
+	sale, purchase := avroRecord("sales.Order", `{"name":"sold","type":"int"}`), avroRecord("purchases.Order", `{"name":"bought","type":"int","default":9}`)
+	newNamedTable(t, shred.Schema{Text: sale}).fold("\x01\x02").
+		register(shred.Schema{Text: "[" + purchase + "," + sale + "]"}).backfill().want("value", "struct: 1")
+}
+
+func TestANameThatHasPassedOnMeansTheLatestFieldInABranchToo(t *testing.T) {
+	const renamed = `{"name":"c","type":"int","aliases":["a"]}`
+	latest := avroRecord("Order", `{"name":"c","type":"int"},{"name":"a","type":"int","default":0}`)
+	newNamedTable(t, shred.Schema{Text: avroRecord("Order", `{"name":"a","type":"int"}`)}).fold("\x01\x02").
+		register(shred.Schema{Text: avroRecord("Order", renamed)}).register(shred.Schema{Text: latest}).
+		register(shred.Schema{Text: `["string",` + latest + `]`}).backfill().
+		want("a", "int: 0").want("value.Order.a", "int: 0").want("value.Order.c", "int: 1")
+}
