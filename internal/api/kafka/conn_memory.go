@@ -9,6 +9,7 @@ package kafka
 
 import (
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/state/access"
 )
@@ -126,6 +127,41 @@ func (r *request) lastingCost(req kmsg.Request, things int) int {
 		cost += len(create.Topics) * createdCost
 	}
 	return cost
+}
+
+// A tenant's paced requests may keep about half of what all connections may, in so many parts.
+const (
+	changingParts = 1 << 10
+	largestChange = changingParts / 8 * 7 // a modest one fits beside it
+	changeGrowth  = 64                    // a guess at lastingCost, for each byte of a frame
+	smallChange   = 2 << 10               // a frame that never waits
+)
+
+// A changeTurn is some parts of a tenant's changing. The zero changeTurn holds nothing.
+type changeTurn struct {
+	of    *semaphore.Weighted
+	parts int64
+}
+
+func (t *changeTurn) release() {
+	if t.of != nil {
+		t.of.Release(t.parts)
+	}
+	*t = changeTurn{}
+}
+
+// awaitOwnChanges leaves a paced request unread while its tenant has many under way.
+// They keep no budget, so a crowd of them would otherwise be decoded at once, and shed.
+func (c *conn) awaitOwnChanges(r *request, size int) error {
+	if !r.api.appetite.paced || size <= smallChange {
+		return nil
+	}
+	parts := min(1+int64(size)*changeGrowth*changingParts*2/int64(c.server.held.Bytes), largestChange)
+	if err := c.tenant.changing.Acquire(c.reading, parts); err != nil {
+		return err
+	}
+	r.changing = changeTurn{c.tenant.changing, parts}
+	return nil
 }
 
 // claimWork waits for the working budget, but a revocation waits only for other revocations.

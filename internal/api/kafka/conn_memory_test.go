@@ -1,11 +1,14 @@
 package kafka
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -102,4 +105,37 @@ func TestASmallBrokerTakesNoRequestThatItCannotHold(t *testing.T) {
 	expect(t, "one that fits", produced(ask[kmsg.Response](c, f.produce(batchOf(string(make([]byte, 800))))))[0].ErrorCode, 0)
 	c.send(f.produce(batchOf(string(make([]byte, 1000)))))
 	c.expectClosed()
+}
+
+func TestACrowdOfLargeAdminRequestsWaitsAndKeepsItsConnections(t *testing.T) {
+	req := deleteRecordsOf("missing", 0)
+	req.Topics[0].Partitions = make([]kmsg.DeleteRecordsRequestTopicPartition, 1000)
+	f := newFixture(t, func(cfg *Config) { cfg.Limits.ConnectionBytes = 8 << 20 })
+	crowd := make([]*client, 40)
+	for i := range crowd {
+		crowd[i] = f.dial()
+		ask[kmsg.Response](crowd[i], &kmsg.ApiVersionsRequest{})
+	}
+	var theirs *tenant
+	f.tenants.mu.Lock()
+	for _, only := range f.tenants.byName {
+		theirs = only
+	}
+	f.tenants.mu.Unlock()
+
+	proceed := make(chan struct{})
+	f.catalog.SetHook(func(_ context.Context, _ catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
+		<-proceed
+		return send()
+	})
+	for _, c := range crowd {
+		c.send(req)
+	}
+	f.await("one waits or is shed", func() bool { return !theirs.changing.TryAcquire(0) || theirs.shedAt.Load() != 0 })
+	close(proceed)
+	for _, c := range crowd {
+		c.receive()
+	}
+	expect(t, "when a connection was shed", theirs.shedAt.Load(), 0)
+	f.await("all turns are given back", func() bool { return theirs.changing.TryAcquire(changingParts) })
 }

@@ -102,6 +102,7 @@ func (c *conn) take(r *request, size int) error {
 	defer func() {
 		if !queued { // and not recycled: after a panic, the write path may have it
 			r.memory.release()
+			r.changing.release()
 			r.ticket.Release()
 			r.produce.deflate()
 		}
@@ -195,6 +196,9 @@ func (c *conn) makeRoom(r *request, size int) (frame []byte, err error) {
 		if err := c.awaitParked(); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.awaitOwnChanges(r, size); err != nil {
+		return nil, err
 	}
 	if r.api.key == kmsg.Produce {
 		r.memory, err = c.claim(c.reading, c.server.produced, codec.FrameCost(size)+requestCost)

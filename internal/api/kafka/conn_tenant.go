@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/intake"
 )
@@ -27,7 +29,8 @@ type tenant struct {
 	shedAt      atomic.Int64
 	readmitting chan struct{}
 	excess      excess
-	turnstile   chan struct{} // see conn_pressure.go
+	turnstile   chan struct{}       // see conn_pressure.go
+	changing    *semaphore.Weighted // see awaitOwnChanges
 	flow        intake.Flow
 	conns       int // guarded by the tenants' mutex
 }
@@ -41,6 +44,7 @@ type tenants struct {
 
 func newTenant(name tenantName) *tenant {
 	t := &tenant{name: name, turnstile: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	t.changing = semaphore.NewWeighted(changingParts)
 	t.readmitting = make(chan struct{}, 1)
 	t.excess.turn, t.excess.fell = make(chan struct{}, 1), make(chan struct{}, 1)
 	for p := range t.shares {

@@ -24,12 +24,13 @@ type request struct {
 	who         *caller
 	arrived     time.Time
 
-	body    []byte
-	frame   *codec.Frame // holds body, unless a handler may keep parts of that
-	memory  claim        // for the frame
-	working claim        // for decoding and answering it
-	window  int64        // its share of the connection's window
-	held    int          // what it has added to the connection's held
+	body     []byte
+	frame    *codec.Frame // holds body, unless a handler may keep parts of that
+	memory   claim        // for the frame
+	working  claim        // for decoding and answering it
+	changing changeTurn   // see awaitOwnChanges
+	window   int64        // its share of the connection's window
+	held     int          // what it has added to the connection's held
 
 	ticket intake.Ticket // of a Produce, until it is written
 	stuck  bool          // see awaitIntake
@@ -102,6 +103,7 @@ func (r *request) recycle() {
 	r.dropFrame()
 	r.memory.release()
 	r.working.release()
+	r.changing.release()
 	if r.finished != nil {
 		close(r.finished)
 	}
