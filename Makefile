@@ -70,7 +70,7 @@ test-fleet: build
 test-kafka: build .tools/kafka-suite/installed
 	TARN_TEST_KAFKA=1 $(call e2e,./test/kafkasuite)
 
-# The scripts of bugs that are still open. It needs root, nftables and iproute2.
+# The scripts of bugs that are still open, and of peak memory. It needs root, nftables and iproute2.
 test-open-bugs: build tools
 	TARN_TEST_OPEN_BUGS=1 $(call e2e,./test/openbugs -parallel 4)
 

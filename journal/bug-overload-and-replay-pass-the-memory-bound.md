@@ -27,3 +27,5 @@ One piece of work that needs more than its whole budget still runs, alone.
 **Cost.** Not measured. At the default, six full segments are encoded at once, and at 512 MiB one. A compactor folds four batches with such events at once, and not sixteen. A process that is over its limit pauses its bulk work for each collection.
 
 **Tests.** `TestALargeFlushIsEncodedWithinItsMemory`, `TestDecodersAreBoundedByMemoryHoweverManyCoresThereAre`, `TestLargeEventsKeepACompactorWithinItsMemory`, `TestASmallBrokerTakesNoRequestThatItCannotHold` and `TestGarbageStaysNearTheLimitHoweverSlowTheCollectorIs`.
+
+**Peak memory.** Tests of single mechanisms do not show that the budgets fit together. So the five scripts that found these bugs stay, and must pass: `TestPeakMemoryWithOverloadAndReplay` and those beside it.

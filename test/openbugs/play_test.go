@@ -2,7 +2,8 @@
 // Each is expected to fail, and has its file in docs/reference/known-issues.
 //
 // A script starts its own cluster from bin/, and shares no code with Tarn. It exits 1 if its bug shows, 0 if not,
-// and 2 if it could not be played. With --control it leaves the trigger out. A fix replaces it by a test in Go.
+// and 2 if it could not be played. With --control it leaves the trigger out. A fix replaces it by a test in Go,
+// unless it measures a node's peak memory: then it stays, and must exit 0.
 package openbugs
 
 import (
@@ -23,10 +24,15 @@ import (
 
 const scriptTimeout = 25 * time.Minute
 
-// play runs a script of testdata in a network of its own, since some drop packets or use fixed ports.
+// play runs a script whose bug is open.
 func play(t *testing.T, script string, args ...string) {
 	tier.OpenBug(t)
 	t.Parallel()
+	knownbug.Shows(t, verdictOf(t, script, args...))
+}
+
+// verdictOf runs a script of testdata in a network of its own, since some drop packets or use fixed ports.
+func verdictOf(t *testing.T, script string, args ...string) (verdict error) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 
@@ -48,10 +54,10 @@ func play(t *testing.T, script string, args ...string) {
 	switch cmd.ProcessState.ExitCode() {
 	case 0:
 		t.Log(lastLine)
-		knownbug.Shows(t, nil)
 	case 1:
-		knownbug.Shows(t, errors.New(lastLine))
+		verdict = errors.New(lastLine)
 	default:
 		t.Fatalf("it could not be played: %v\n%s", err, said)
 	}
+	return verdict
 }
