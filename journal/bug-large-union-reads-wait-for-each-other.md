@@ -13,3 +13,5 @@
 **Cost.** Blocks that hardly compress are fetched fewer at a time. Not measured. Two users whose reads both hang can still fill the first step until those time out.
 
 **Test.** `TestALargeTailDoesNotWaitBehindAnotherUsersLargeTails`.
+
+**Still open.** Those two users: `TestALargeTailDoesNotWaitBehindTheHungReadsOfTwoUsers`.

@@ -62,3 +62,19 @@ func TestABatchIsNotCommittedLongAfterItsRightEndedWhileItsCommitStalled(t *test
 		knownbug.Shows(t, verdict)
 	})
 }
+
+func TestARevokedBatchDoesNotFailAnotherUsersBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, nil)
+		orders := b.create("orders", 1)
+		expect(t, b.produce(anns(orders, 0)), 0, nil)
+		done, revoked := make(chan struct{}), []ingest.Batch{anns(orders, 1)}
+		b.writer.Submit(&ingest.Request{
+			Batches: revoked, Done: func() { close(done) }, Revoked: func(*ingest.Batch) bool { return true },
+		})
+		verdict := b.produce(from("bob", event(orders, 0, 2, 0))).Err
+		<-done
+		expect(t, revoked[0], -1, ingest.ErrUnknown)
+		knownbug.Shows(t, verdict)
+	})
+}

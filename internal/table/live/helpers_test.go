@@ -23,6 +23,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/live"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const twoBands = index.BandLanes*lane.Slots + 1
@@ -318,6 +319,30 @@ func TestALargeTailDoesNotWaitBehindAnotherUsersLargeTails(t *testing.T) {
 		table, err := b.Union(ctx, mine.ID)
 		b.Must(err)
 		b.Must(b.Query(table.Metadata, mine, 1))
+	})
+}
+
+func TestALargeTailDoesNotWaitBehindTheHungReadsOfTwoUsers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBroker(t)
+		b.Padding = 700 << 10
+		var tables []*topic.Topic
+		var segments []string
+		for i := range 10 {
+			tables = append(tables, b.Create(fmt.Sprint("large", i), lane.Slots))
+			segments = append(segments, b.Produce(tables[i]))
+		}
+		b.stuckOn(func(name string) bool { return slices.Contains(segments, name) })
+		for i, large := range tables {
+			go func() { _, _ = b.Union(live.ForUser(t.Context(), fmt.Sprint("user", i%2)), large.ID) }()
+			synctest.Wait()
+		}
+		mine := b.Create("mine", lane.Slots)
+		b.Produce(mine)
+		ctx, cancel := context.WithTimeout(live.ForUser(t.Context(), "bob"), time.Minute)
+		defer cancel()
+		_, err := b.Union(ctx, mine.ID)
+		knownbug.Shows(t, err)
 	})
 }
 
