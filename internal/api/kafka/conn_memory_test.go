@@ -8,8 +8,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
-
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -107,10 +105,26 @@ func TestASmallBrokerTakesNoRequestThatItCannotHold(t *testing.T) {
 	c.expectClosed()
 }
 
+type routerThatHoldsChanges struct {
+	Router
+	proceed chan struct{}
+}
+
+func (r routerThatHoldsChanges) Sync(ctx context.Context) error {
+	select {
+	case <-r.proceed:
+	case <-ctx.Done():
+	}
+	return r.Router.Sync(ctx)
+}
+
 func TestACrowdOfLargeAdminRequestsWaitsAndKeepsItsConnections(t *testing.T) {
 	req := deleteRecordsOf("missing", 0)
 	req.Topics[0].Partitions = make([]kmsg.DeleteRecordsRequestTopicPartition, 1000)
-	f := newFixture(t, func(cfg *Config) { cfg.Limits.ConnectionBytes = 8 << 20 })
+	proceed := make(chan struct{})
+	f := newFixture(t, func(cfg *Config) {
+		cfg.Limits.ConnectionBytes, cfg.Router = 8<<20, routerThatHoldsChanges{cfg.Router, proceed}
+	})
 	crowd := make([]*client, 40)
 	for i := range crowd {
 		crowd[i] = f.dial()
@@ -123,11 +137,6 @@ func TestACrowdOfLargeAdminRequestsWaitsAndKeepsItsConnections(t *testing.T) {
 	}
 	f.tenants.mu.Unlock()
 
-	proceed := make(chan struct{})
-	f.catalog.SetHook(func(_ context.Context, _ catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
-		<-proceed
-		return send()
-	})
 	for _, c := range crowd {
 		c.send(req)
 	}
