@@ -18,3 +18,5 @@ At first that held only while another member had the partition. Independent test
 
 **What is left.** An offset that the member had not committed before it lost the partition, or a first repeat that meets a new coordinator. A late worker and a map that is never cleared send the same bytes then.
 To refuse the first is to fail the second for good, so the old rule stays for these: a librdkafka standby is refused, and others are taken, now only once.
+
+**What the second fix broke.** Independent testing of it found that a repeat was also dropped for a topic that the group does not subscribe to, whose partitions are always nobody's. Those commits are stored again: `TestARepeatedCommitForATopicThatNobodySubscribesToIsStored`.

@@ -407,3 +407,17 @@ func TestAStandbyWithAnOffsetThatItNeverCommittedIsNotRefusedForGood(t *testing.
 	})
 	knownbug.Shows(t, verdict)
 }
+
+func TestARepeatedCommitForATopicThatNobodySubscribesToIsStored(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.createTopic("side")
+		b := w.start(sighted)
+		members, side := w.shareOut(b, []int32{0}, nil), Partition{"side", 0}
+		for i, at := range []int64{100, 50, 100, 200, 100} {
+			each := must(b.Commit(w.Context(), "g", b.connect(), members[i%2], []Offset{{side, groupstore.Offset{At: at}}}))
+			if got := must(b.Fetch(w.Context(), "g", []Partition{side}))[0].At; each[0] != nil || got != at {
+				w.Fatalf("a commit of %d gives %v, and the offset is %d", at, each[0], got)
+			}
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -138,6 +139,10 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 	g.noteChange(now, commit.Connection, stream{group: g.name, kind: commits})
 	g.Roster.NoticeTopics(now, commit.MemberID, g.topics)
 	unheld, taken, refusable := g.strays(commit)
+	subscribed := sync.OnceValue(func() map[string]bool {
+		names, _ := g.Roster.Subscribed(g.topics) // members that are no consumers have none
+		return names
+	})
 	g.c.metrics.offsets.Add(float64(len(commit.Offsets)))
 	stored = slices.Clone(commit.Offsets)
 	errs = make([]error, len(commit.Offsets))
@@ -159,8 +164,8 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 		// While partitions move, one may have had another owner who has left again.
 		moving := m == back && g.Roster.Phase != membership.Stable && unheld.Has(p.Topic, p.Index)
 		lost := moving || taken.Has(p.Topic, p.Index)
-		// Between the two rounds of a cooperative rebalance, a partition is nobody's.
-		mayUndo := lost || m != stays && unheld.Has(p.Topic, p.Index)
+		// Between the two rounds of a cooperative rebalance, a partition is nobody's. One of a topic without subscribers never had an owner.
+		mayUndo := taken.Has(p.Topic, p.Index) || m != stays && unheld.Has(p.Topic, p.Index) && subscribed()[o.Topic]
 		if mayUndo && g.noteRepeat(commit.MemberID, p, o) {
 			// It waits for the bucket to have what has taken its place.
 			stored[i].Offset, _ = g.Offsets.Get(p)
