@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/avro"
+
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/idl"
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -314,6 +316,18 @@ func (s *story) upkeep(merging bool) {
 	}
 }
 
+// hasSecondReading reports whether a stock library reads all of e's bytes by another version. Protobuf passes over what it does not know, so any does.
+func (s *story) hasSecondReading(e *storyEvent) bool {
+	return slices.ContainsFunc(s.schemas, func(other shred.Schema) bool {
+		if other.ID == e.writer.schema.ID || other.Type != shred.Avro {
+			return other.ID != e.writer.schema.ID
+		}
+		var value any
+		rest, err := must(avro.Parse(other.Text)).Decode(e.body, &value)
+		return err == nil && len(rest) == 0
+	})
+}
+
 // inspectCaughtUp is inspect for a file that waits for no backfill.
 func (s *story) inspectCaughtUp(data []byte) {
 	s.inspect(data)
@@ -398,7 +412,7 @@ func (s *story) inspect(data []byte) {
 			}
 		}
 		e.seen = row.cells
-		e.disputed = e.unframed && row.unfit
+		e.disputed = e.unframed && row.unfit && s.hasSecondReading(e)
 
 		missing := maps.Clone(e.planted)
 		for _, c := range row.cells {
