@@ -17,4 +17,16 @@ No loss of speed shows. Nor does a gain: the CPU follows how many segments a run
 
 With faults, nine brokers in three zones carried 30,000 events a second for 100 s, through ten kills and pauses of brokers, compactors and catalog members. All 3,000,000 events were acknowledged, and in their tables. The p99 was 1.9 s, on a busy machine.
 
+## The later fixes
+
+Two more comparisons had the same method, and no violation either. The second lacks the last few fixes.
+
+| | `ae9e09f3` | `225cc81e` | `225cc81e` again | `0a17e2bc` |
+|---|---|---|---|---|
+| Events for each CPU second | 16,900 to 20,800 | 18,500 to 22,000 | 18,755; 20,868; 21,988 | 18,709; 21,692; 22,017 |
+| Send to consume, p99 in ms | 498 to 530 | 496 to 504 | 523; 492; 509 | 503; 511; 494 |
+| The worst p99.9 in ms | 641 | 702 | 710 | 622 |
+| Longest table lag in s | | | 7.9; 7.9; 8.0 | 8.2; 7.4; 10.1 |
+| Largest broker in MiB | | | 1,319; 1,312; 1,291 | 1,251; 1,252; 1,424 |
+
 **Not measured:** TLS and logins, replays, `live` at scale, and the full fleet.

@@ -50,9 +50,7 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 - A broker that was out of the routing for under two seconds [forgets that](bug-a-broker-removes-the-evidence-of-its-absence.md), if all the others also leave before it is back.
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
 - `tarn move` does not check that the copy has the hole maps of compacted files. The mark of a deleted topic is not certain to be stored, and a table with no root gets none.
-- After a restore, a fetch at the old site's own end still shows its old high watermark.
 - Damage to both copies of the counter of producer ids, or to the generation and the horizon together, needs a restore. So does a damaged value that was written as a new revision.
-- A librdkafka member that runs on through the deletion of its topic can carry its position over to a namesake, and skip its first events.
 - `tarn user delete` of oneself leaves one's ACLs, and says so. `tarn consume --from=-0` prints everything.
 - By reading, two seconds of other brokers' writes turn off the check of disputed routing for ten minutes, and a Spark stream with `availableNow` cannot restart once its first snapshot has expired.
 - After a restore from a file, inferred columns lose their names until a backfill. With a catalog that takes 0.7 s, some zones mostly get `NOT_LEADER_OR_FOLLOWER`.
