@@ -17,6 +17,9 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 | Cooperative librdkafka groups whose members had restarted every 2 to 10 s were still behind a minute later. It looks like a chain of session timeouts | 7 of 16 groups. Kafka was not compared |
 | With one of two store nodes paused, a Produce timed out after 8.5 s | About 1 in 350 |
 | A restore past a damaged image, or from a file, skipped and salvaged hundreds of offsets though every segment was there | Three times |
+| After `Order`, `[null, Order]` and `[null, Order, Refund]`, `value` was null in the bare record's rows. After `x.Order`, a union with `y.Order`, and one with both, an old row was in both branches | Once each |
+| Refusing idempotent events of 30 MiB took 48 s, where it had taken 9, and held up another topic for 2.3 s | Once |
+| Of 3,600 searches by time on a slow store, 182 got no answer | Once |
 | With an outside etcd 85% full, `tarn consume -g` failed or timed out | Three of three |
 | After an upgrade, a restore from a file brought a deleted topic back as `tarn_recovered_` | Once |
 | A paused broker beside a slow catalog stopped a healthy zone for 33 s | Once in four |
