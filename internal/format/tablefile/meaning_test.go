@@ -316,11 +316,11 @@ func (s *story) upkeep(merging bool) {
 	}
 }
 
-// hasSecondReading reports whether a stock library reads all of e's bytes by another version. Protobuf passes over what it does not know, so any does.
+// hasSecondReading reports whether a stock library reads all of e's bytes by another Avro version.
 func (s *story) hasSecondReading(e *storyEvent) bool {
 	return slices.ContainsFunc(s.schemas, func(other shred.Schema) bool {
 		if other.ID == e.writer.schema.ID || other.Type != shred.Avro {
-			return other.ID != e.writer.schema.ID
+			return false
 		}
 		var value any
 		rest, err := must(avro.Parse(other.Text)).Decode(e.body, &value)

@@ -93,3 +93,14 @@ func TestARetypedBranchFollowsTheRenameOfItsUnion(t *testing.T) {
 		register(avroField("w", texts+`,"aliases":["v"]`)).fold("\x03\x02\x02\x02y\x00").
 		backfill().want("v.array", "list: 1 x y").want("w.array", "list: 1 x y")
 }
+
+func TestAProtobufValueWithoutAnIndexIsNotReadAsAnotherMessage(t *testing.T) {
+	file := func(messages string) shred.Schema {
+		return shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto3"; ` + messages}
+	}
+	const order, refund = "message Order { int32 fee = 1; }", "message Refund { int32 cents = 1; }"
+	x := newNamedTable(t, file(order), file(refund+order))
+	x.layout.Unframed = []int{2, 1}
+	x.foldAsTheyAre("\x08\x07") // a Refund
+	knownbug.Shows(t, x.firstRowHas("fee", "null!"))
+}

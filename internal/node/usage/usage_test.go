@@ -1,9 +1,13 @@
 package usage
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +16,9 @@ import (
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestNoSchemaIsFreedThatATablesEventsName(t *testing.T) {
@@ -123,4 +129,34 @@ func TestNoSchemaIsFreedWhileATableFileIsMissing(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "topic raw") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestASchemaThatIsFirstNamedWhileTheTablesAreReadIsNotFreed(t *testing.T) {
+	w := tabletest.New(t, time.Minute)
+	raw, err := w.Topics.Create(t.Context(), topic.Spec{Name: "raw", Partitions: 1, Config: topic.Config{topic.TableColumns: topic.ColumnsNone}})
+	w.Must(err)
+	_, ids := registerKinds(t, w, "double")
+	w.Produce(raw)
+	files := w.Propose(raw)
+	w.Commit(raw)
+
+	w.Value = string(frame(ids[0]))
+	produce := sync.OnceValue(func() string { return w.Produce(raw) })
+	var produced atomic.Bool
+	store := objstore.NewFaulty(w.Store, 1)
+	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		if call.Name == files[0] {
+			produced.Store(produce() != "")
+		}
+		return do()
+	})
+	_, purge, err := PlanSchemas(t.Context(), w.Cluster, store, "", "orders-", func(int, int) {}, w.Logger)
+	if err != nil || !produced.Load() {
+		t.Fatalf("the table was not read: %v", err)
+	}
+	var verdict error
+	if len(purge.Schemas) > 0 {
+		verdict = errors.New("the schema of an acknowledged event would be removed")
+	}
+	knownbug.Shows(t, verdict)
 }
