@@ -209,6 +209,13 @@ func (s *movedStore) Put(ctx context.Context, name string, data []byte) error {
 	return s.Store.Put(ctx, name, data)
 }
 
+// ProveDates runs beside the PUT that moves the address.
+func (s *movedStore) ProveDates(ctx context.Context) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Store.ProveDates(ctx)
+}
+
 // The node is paused, or the store is down, between its look at the bucket and its PUTs.
 func TestAMarkThatIsUnderWayDoesNotCoverUpABucketThatWasPutBack(t *testing.T) {
 	for name, mark := range map[string]func(context.Context, *Cluster, *objstore.Memory){
