@@ -14,6 +14,8 @@ import (
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // borrow loads a table, and returns its folder and a client with the keys that came with it.
@@ -143,4 +145,29 @@ func TestSQLRunsAsAnOrdinaryUserAndOutlastsItsKeys(t *testing.T) {
 	if got := sql(count + fmt.Sprintf("SELECT sleep_ms(%d);", 2*life.Milliseconds()) + count); strings.Count(got, "ok\ntrue") != 2 {
 		t.Errorf("a session longer than its keys gives %s", got)
 	}
+}
+
+func TestLentKeysEndWithTheirUser(t *testing.T) {
+	const promised = 5 * time.Second
+	tier.Slow(t)
+	t.Parallel()
+	w := startWeb(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	w.must(w.Feed("orders", 1).Send(1))
+	_, keys := w.borrow(w.addUser("ana", "orders"), "orders")
+	table, err := w.Tables().Read(t.Context(), "live.orders")
+	w.must(err)
+
+	w.Run("user", "delete", "ana")
+	time.Sleep(promised)
+	var verdict error
+	harness.Eventually(t, func() error {
+		_, err := keys.Get(t.Context(), table.Objects[0], objstore.Range{})
+		if err == nil {
+			verdict = fmt.Errorf("a user who was deleted over %v ago has read %s", promised, table.Objects[0])
+		} else if !strings.Contains(err.Error(), "AccessDenied") {
+			return err
+		}
+		return nil
+	})
+	knownbug.Shows(t, verdict)
 }

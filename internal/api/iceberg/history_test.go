@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // What the engines make of these answers is tested in test/interop.
@@ -91,4 +92,26 @@ func TestAClientGetsNoPlanOnceAColumnThatItHoldsHasLostItsName(t *testing.T) {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
+}
+
+// Spark and Trino read a snapshot under its own names, so they would get the right rows.
+func TestTimeTravelReachesASnapshotFromBeforeABackfill(t *testing.T) {
+	m := iceberg.Metadata{UUID: "u", SchemaID: 3, Schemas: []json.RawMessage{[]byte(`{"schema-id":2}`), []byte(`{"schema-id":3}`)}}
+	before := iceberg.Snapshot{ID: 11, Sequence: 1, TimeMs: 1000, SchemaID: 2}
+	m.Snapshots = []iceberg.Snapshot{before, {ID: 12, Sequence: 2, TimeMs: 2000, SchemaID: 3}}
+	m.Properties.History = iceberg.History{WholeFrom: 2}
+
+	text, err := limitJavasTimeTravel(object{}, m.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	offered, err := iceberg.DecodeMetadata(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var verdict error
+	if oldest := offered.Snapshots[0]; oldest.ID != before.ID || oldest.SchemaID != before.SchemaID {
+		verdict = fmt.Errorf("the oldest snapshot on offer is %d, with the schema %d", oldest.ID, oldest.SchemaID)
+	}
+	knownbug.Shows(t, verdict)
 }

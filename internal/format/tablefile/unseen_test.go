@@ -67,3 +67,17 @@ func TestABitThatMovesANestedNullFailsTheFile(t *testing.T) {
 	}
 	knownbug.Shows(t, verdict)
 }
+
+func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
+	x := newNamedTable(t, jsonField("id", `{"type":"integer"}`)).fold(`{"id":1152921504606846977}`, `{"id":1152921504606846978}`).
+		register(jsonField("id", `{"type":"number"}`)).fold(`{"id":1.5}`).backfill()
+	id, rows := x.namedColumn("id"), readRows(t, x.files[0].data)
+	if id == 0 {
+		t.Fatal("no column has the name after the backfill")
+	}
+	var verdict error
+	if first := spellColumn(rows[0], id); first == spellColumn(rows[1], id) {
+		verdict = errors.New("two ids are both " + first)
+	}
+	knownbug.Shows(t, verdict)
+}

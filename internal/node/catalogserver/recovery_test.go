@@ -74,15 +74,20 @@ func (l lag) wantWaitingForA(waiting ...*process) {
 	}
 }
 
-// This shows that the scenario has teeth.
+// This shows that the scenario has teeth. An outside etcd restarts in just this way.
 func TestWithoutRecoveryAnOldDiskLosesAnAcknowledgedWrite(t *testing.T) {
 	l := newLag(t)
 	l.putBack()
 	l.b.Unguarded = true
 	l.start(l.b)
-	if l.get("early").Revision == 0 || l.get("x").Revision != 0 {
-		t.Error("expected b and c to elect a leader that lacks x")
+	if l.get("early").Revision == 0 {
+		t.Fatal("expected b and c to elect a leader that has the early write")
 	}
+	var verdict error
+	if l.get("x").Revision == 0 {
+		verdict = errors.New("b and c have elected a leader that lacks x")
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestAWriteSurvivesWhenOneOfItsTwoDisksIsLost(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // mend installs a Mend of the lane as it is now, unless edit returns false.
@@ -135,6 +136,18 @@ func TestHoldSparesNewProducersAndEndsAfterADay(t *testing.T) {
 	if c := r.checkpoint(s); c.Hold != (Hold{}) {
 		t.Errorf("the hold outlives its day: %+v", c.Hold)
 	}
+}
+
+func TestAProducerCarriesOnThoughItsStateIsLost(t *testing.T) {
+	r := newRig()
+	r.folded = FoldedTo(0, 0)
+	s := r.load()
+	r.send(s, Batch{Producer: 1, Count: 1})
+	r.send(s, Batch{Producer: 1, Sequence: 1, Count: 1})
+	r.checkpoint(s)
+	r.mend(func(m *Mend, _ *Checkpoint) bool { return m.DeriveHot() || m.HoldHot(2, m.base.Hot.Object) == nil })
+
+	knownbug.Shows(t, r.send(s, Batch{Producer: 1, Sequence: 2, Count: 1}).Err)
 }
 
 func TestHoldSparesAProducerThatIsNewerThanTheLostCheckpoint(t *testing.T) {

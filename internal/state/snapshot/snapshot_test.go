@@ -22,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const grace = 10 * time.Second
@@ -294,4 +295,44 @@ func TestCensusFailsOnAnyDamageToWhatNamesFiles(t *testing.T) {
 		}
 		must(t, errors.Join(x.store.Delete(x.ctx, object.Name), x.store.Put(x.ctx, object.Name, data)))
 	}
+}
+
+// reaches returns an error unless time travel finds the snapshot.
+func (x *table) reaches(id int64) error {
+	snapshots := x.metadata().Snapshots
+	if !slices.ContainsFunc(snapshots, func(s iceberg.Snapshot) bool { return s.ID == id }) {
+		return fmt.Errorf("the snapshot %d is not among the %d that are kept", id, len(snapshots))
+	}
+	return nil
+}
+
+func TestASoundSnapshotOutlastsARebuild(t *testing.T) {
+	x := newTable(t)
+	files := []iceberg.DataFile{x.storeFile(1), x.storeFile(2)}
+	x.commit(snapshot.Change{Add: files[:1]})
+	first := x.state.SnapshotID
+	x.commit(snapshot.Change{Add: files[1:]})
+	must(t, x.store.Delete(x.ctx, x.state.List))
+	must(t, x.reaches(first))
+
+	var err error
+	x.state, err = x.writer.Rebuild(x.ctx, x.state, schema, bare(files), nil)
+	must(t, err)
+	knownbug.Shows(t, x.reaches(first))
+}
+
+func TestASnapshotStaysForTheGracePeriodHoweverManyFollow(t *testing.T) {
+	x := newTable(t)
+	x.commit(snapshot.Change{Add: x.files(1, 0, 1)})
+	first := x.state.SnapshotID
+	must(t, x.reaches(first))
+
+	changes := make([]snapshot.Change, 2100)
+	for i := range changes {
+		changes[i].Add = x.files(1, 0, 1)
+	}
+	for some := range slices.Chunk(changes, 30) {
+		x.commit(some...)
+	}
+	knownbug.Shows(t, x.reaches(first))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // sentByAnn is how many batches trimAnnsFirstBatches sends.
@@ -92,6 +93,16 @@ func TestAnOldRetryWhoseEntriesAreLostIsSearchedForIfItsUserMayRead(t *testing.T
 		retry.WriteOnly = false
 		expect(t, b.produce(retry), 1, nil)
 		expect(t, b.produce(batchOf(orders, 1, said("other", 1))), -1, ingest.ErrUnknown)
+	})
+}
+
+// The sweep deletes trimmed entries after the grace period.
+func TestAWritersOldRetryGetsItsOffsetAfterTheGracePeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		orders, _ := trimAnnsFirstBatches(r)
+		r.loseTrimmedEntries(orders)
+		knownbug.Shows(t, r.start(2, nil).produce(anns(orders, 1)).Err)
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/live"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -253,6 +254,24 @@ func TestTailWhoseFilesDoNotFitInMemoryIsRefusedUntilItIsFolded(t *testing.T) {
 	b.store.SetHook(nil)
 	b.Propose(x)
 	b.expect(x, events)
+}
+
+func TestATailIsAnsweredThoughItsListOfFilesOutgrowsTheMemory(t *testing.T) {
+	b := newBroker(t)
+	b.Loader = live.New(live.Config{
+		Catalog: b.Catalog, Store: b.store, Bucket: tabletest.Bucket, Cluster: b.Cluster, Topics: b.Topics,
+		MemoryBytes: 256 << 10, DelegateBytes: 1, Logger: b.Logger,
+	})
+	b.Padding = 20 << 10
+	x := b.Create("x", 2)
+	for range 40 {
+		b.Produce(x)
+	}
+	_, err := b.Union(t.Context(), x.ID)
+	if !errors.Is(err, live.ErrTooLarge) {
+		b.Must(err)
+	}
+	knownbug.Shows(t, err)
 }
 
 // A healthy table with a long table.lag.ms has such a tail.
