@@ -117,6 +117,19 @@ func TestMetadataIsStable(t *testing.T) {
 	same(t, got, m, err)
 }
 
+func TestMetadataAfterABackfillIsStable(t *testing.T) {
+	m := iceberg.Metadata{UUID: "8c9e6d5e-0000-4000-8000-000000000000", Location: bucket.URL("t"), UpdatedMs: snapshot.TimeMs}
+	m.SetSchema(schema)
+	m.Snapshots, m.Log = []iceberg.Snapshot{snapshot}, []iceberg.LogEntry{{URL: bucket.URL("t/old"), TimeMs: 5}}
+	m.Snapshots[0].Summary.Backfill = true
+	m.Properties.WholeFrom = snapshot.Sequence
+	m.Properties.Nested = `{"40":"price_double"}`
+	m.Properties.CaseSensitive = true
+	golden.Equal(t, "backfilled.metadata.json", m.Encode())
+	got, err := iceberg.DecodeMetadata(m.Encode())
+	same(t, got, m, err)
+}
+
 func TestSchemaStaysForAsLongAsASnapshotHasIt(t *testing.T) {
 	var m iceberg.Metadata
 	m.SetSchema(schema)

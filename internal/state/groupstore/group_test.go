@@ -222,6 +222,13 @@ func TestGoldenFilesStillRead(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(must(unpack(packed)), repeating) {
 		t.Errorf("the format of a member's repeats has changed: %v", err)
 	}
+
+	member = membership.Member{ID: "m", SessionTimeout: 45 * time.Second, Silence: 20 * time.Second}
+	silent := record{roster: &membership.Change{Members: []membership.Member{member}}}
+	packed, _, err = openChunk(golden.File(t, "chunk-silence.v1", sealChunk(silent.pack(), true)))
+	if err != nil || !reflect.DeepEqual(must(unpack(packed)), silent) {
+		t.Errorf("the format of a member's silence has changed: %v", err)
+	}
 }
 
 func FuzzRecord(f *testing.F) {

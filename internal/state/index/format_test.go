@@ -7,6 +7,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -87,10 +88,18 @@ var (
 	proposalCodec = codec{proposalFormat, sampleProposal, func(v any) []byte { return v.(*Proposal).encode() }, func(b []byte) (any, error) { return decodeProposal(b) }}
 )
 
+func provisionalRoot() *Root {
+	return &Root{
+		Commits: 7, head: "h", inline: sampleRoot.inline, folded: sampleRoot.folded, sections: sampleRoot.sections,
+		Iceberg: snapshot.State{Metadata: "m", Edition: 2, Provisional: true},
+	}
+}
+
 // codecs are named by their golden files.
 var codecs = map[string]codec{
 	"root.v1":                    rootCodec,
 	"root-with-starts.v2":        rootCodec.of(rootWithStarts),
+	"root-provisional.v1":        rootCodec.of(provisionalRoot()),
 	"page.v1":                    pageCodec,
 	"page-with-holes.v2":         pageCodec.of(pageWithHoles),
 	"proposal.v1":                proposalCodec,
@@ -146,4 +155,29 @@ func FuzzDecodeIndex(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The fills of a union's branches are in tablefile's lowers-v4.layout.
+func TestWhatLevel5AddsToALayoutStaysReadable(t *testing.T) {
+	want := shred.Layout{
+		Version: 3, Edition: 2,
+		Inferred: &shred.Field{Kind: column.Struct, Fields: []*shred.Field{
+			{Name: "price", Column: 32, Kind: column.Long, Allows: column.Double},
+			{Name: "zip", Column: 33, Kind: column.Long, Adopted: true},
+		}},
+		ForeignKeys: []shred.SchemaName{{ID: 5}, {GUID: [16]byte{6}}},
+		Misprints:   []int{7},
+		Keys: []shred.KeySchema{
+			{ID: 8, Parts: []shred.Layout{{Version: 1}}, Partial: true},
+			{ID: 9, Parts: []shred.Layout{}}, // it needs none
+			{ID: 10},                         // an earlier release did not look
+		},
+		Leftovers: shred.Leftovers{Since: 2, Paths: []string{"tip", `"#`, `"*`}},
+		Members:   []int{32},
+	}
+	var got shred.Layout
+	stored := golden.File(t, "layout-of-level-5.v4", layoutFormat.Marshal(want))
+	if err := layoutFormat.Unmarshal(stored, &got); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v; want %+v", got, err, want)
+	}
 }

@@ -183,3 +183,11 @@ func FuzzCheckpointObjects(f *testing.F) {
 		}
 	})
 }
+
+func TestACheckpointsGapsStayReadable(t *testing.T) {
+	c := &Checkpoint{Gaps: [Slots]record.Offset{1: 7, Slots - 1: 1 << 40}}
+	var back Checkpoint
+	if err := back.decode(golden.File(t, "checkpoint-gaps.golden", c.encode())); err != nil || back.Gaps != c.Gaps {
+		t.Errorf("got %v and %v, want %v", back.Gaps, err, c.Gaps)
+	}
+}

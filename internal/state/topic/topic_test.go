@@ -177,6 +177,9 @@ func TestStoredTopicHasNotChanged(t *testing.T) {
 	golden.Equal(t, "topic.golden", topicFormat.Marshal(&Topic{
 		Name: "a.b", ID: ID{1}, Table: "a_b", Partitions: 25, Spans: []Span{{3, 5}, {40, 20}}, Config: Config{RetentionMs: "1"}, CreatedMs: 7,
 	}))
+	golden.Equal(t, "topic-append-time.golden", topicFormat.Marshal(&Topic{
+		Name: "a", ID: ID{1}, Table: "a", Partitions: 1, Spans: []Span{{3, 1}}, CreatedMs: 7, User: "ana", AppendTimeMs: 9,
+	}))
 }
 
 func TestATopicThatCannotBeReadNeverLooksDeleted(t *testing.T) {
