@@ -35,6 +35,7 @@ This changed no behaviour. "Fixed" below is by the journal, the changelog and th
 | 90, 93 | A null is excused by its row's error | Gone. Issue `wrong-stray-json-values-are-null`, and two more now name 93 |
 | 92 | Columns round | Gone. New issue `wrong-columns-round-some-values` |
 | 94, 123 | Bounds withhold a name | Gone. Issue `wrong-name-of-a-retyped-field-never-returns` |
+| 100 | The manual adds hours of rewriting to the six minutes | New issue `stops-deleted-rows-stay-in-a-large-table`. Its test lowers the rate, in place of a terabyte |
 | 115 | Unfinished copies are caught only at another address | Its first sentence is back. Issue `stops-unfinished-copy-at-the-buckets-own-address` |
 | 134, 137 | Files' names leak, and a repair revives a key | Fixed, but for `wrong-repair-revives-a-key-without-a-hole-map` |
 | | The number of ACLs, the time of an acknowledgement, the ports between brokers, the largest batch, and "this is every promise" | The pages agree |
@@ -69,7 +70,6 @@ None of these has a test that is expected to fail.
 | 35 | A costly table, or any on a slow store, may lag, as 97 and 114 allow |
 | 52 | The peak ran once, for ten minutes, on the release before, and never on Amazon S3 |
 | 64 | A starved upgrade paused for 31 s |
-| 100 | Deleted rows stay for hours in a table of terabytes |
 | 102 | A very low quota makes a client time out |
 | 103, 109 | Logins, the store and the catalog are not shared out, and events can be late after a network fault. Both are still in italics |
 | 129 | The manual says both that known schema ids are answered without the catalog, and that a node then serves nothing |

@@ -27,6 +27,7 @@ import (
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/holetest"
 	"github.com/tarnhq/tarn/internal/table/merge"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -506,4 +507,34 @@ func TestWholeFilesLeaveWithoutRewriting(t *testing.T) {
 		s.deleteRecords(orders, func(int32) bool { return true })
 		s.trimmed(70*time.Second, orders, map[int32]record.Offset{0: 6})
 	})
+}
+
+// A few files at a byte a second stand for a terabyte at the default rate.
+func TestDeletedRowsLeaveInSixMinutesHoweverMuchIsToBeRewritten(t *testing.T) {
+	const hours = 8
+	rowsLeft := func(bytesPerS int64) (left record.Offset) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t, 1)
+			orders := s.create("orders", 2, nil)
+			for range hours {
+				s.send(orders)
+				time.Sleep(time.Hour)
+			}
+			s.startCounted(func(c *Config) { c.TrimBytesPerS = bytesPerS })
+			s.caughtUp(time.Minute, orders)
+			end := record.Offset(len(s.sent[orders.ID][0]))
+			s.deleteTo(orders, map[int32]record.Offset{0: end})
+			s.flow(10 * time.Minute)
+			left = end - s.audit[orders.ID].firsts[0]
+		})
+		return left
+	}
+	if left := rowsLeft(merge.DefaultRewriteBytesPerS); left > 0 {
+		t.Fatalf("a small table still has %d deleted rows", left)
+	}
+	var verdict error
+	if left := rowsLeft(1); left > 0 {
+		verdict = fmt.Errorf("after ten minutes the table has %d deleted rows", left)
+	}
+	knownbug.Shows(t, verdict)
 }
