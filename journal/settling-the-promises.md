@@ -37,6 +37,7 @@ This changed no behaviour. "Fixed" below is by the journal, the changelog and th
 | 94, 123 | Bounds withhold a name | Gone. Issue `wrong-name-of-a-retyped-field-never-returns` |
 | 100 | The manual adds hours of rewriting to the six minutes | New issue `stops-deleted-rows-stay-in-a-large-table`. Its test lowers the rate, in place of a terabyte |
 | 115 | Unfinished copies are caught only at another address | Its first sentence is back. Issue `stops-unfinished-copy-at-the-buckets-own-address` |
+| 129 | Two pages said that a node without its catalog serves nothing | They were wrong. Both brokers of `tarn up` answered for a known id after 45 s of a paused catalog |
 | 134, 137 | Files' names leak, and a repair revives a key | Fixed, but for `wrong-repair-revives-a-key-without-a-hole-map` |
 | | The number of ACLs, the time of an acknowledgement, the ports between brokers, the largest batch, and "this is every promise" | The pages agree |
 
@@ -72,4 +73,3 @@ None of these has a test that is expected to fail.
 | 64 | A starved upgrade paused for 31 s |
 | 102 | A very low quota makes a client time out |
 | 103, 109 | Logins, the store and the catalog are not shared out, and events can be late after a network fault. Both are still in italics |
-| 129 | The manual says both that known schema ids are answered without the catalog, and that a node then serves nothing |
