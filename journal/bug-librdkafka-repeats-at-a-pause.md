@@ -61,3 +61,6 @@ These are by reading. One reply without the stand-in is enough, if it is the fir
   `TestEachIDOfADrainedBrokerStaysListed` shows that they are left out, and is expected to fail.
 
 Apache Kafka was not run for this. It too leaves a fenced broker out of Metadata, so the same client should repeat what that had replicated and not answered, in a far shorter window.
+
+The first case cannot be mended at the broker that is asked. The producer may never have written to it, and then it has seen only what an admin client sends.
+`TestOnlyLibrdkafkasProducersAreShownStandIns` requires the opposite answer to such a request. Both answers have been tried, as told above. Brokers would have to tell each other which clients produce.

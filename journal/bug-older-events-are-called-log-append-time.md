@@ -10,3 +10,6 @@
 
 **Still open** for events that their producer dated after the change, and for the change back. Going by time there too would relabel new events that are copied in with old timestamps.
 An exact answer needs the type with each event, or each partition's end at the change, which no one commit sees. Neither was built.
+
+No rule for readers can be exact. An event that its producer dated at noon, and one that a broker stamped at noon, have the same stored timestamp.
+Leaving unmarked what is dated after the reader's clock would pass the open test, and fix nothing: the event would change its type once its time had come. So that was not built either.

@@ -85,9 +85,23 @@ func TestAnOldSiteConfirmsNoResetAndTellsNoOffset(t *testing.T) {
 
 func TestAnOldSiteCallsNoTopicUnknown(t *testing.T) {
 	withOldSite(t, func(l *ledger, client *kgo.Client, _ kadm.Offsets) {
+		request := kmsg.NewPtrMetadataRequest()
+		request.Topics = []kmsg.MetadataRequestTopic{{Topic: new("later")}, {Topic: new(ledgerTopic)}}
+		topics := must(request.RequestWith(l.t.Context(), client.SeedBrokers()[0])).Topics
+		if err := kerr.ErrorForCode(topics[0].ErrorCode); !errors.Is(err, kerr.LeaderNotAvailable) {
+			l.t.Errorf("a topic that the restored cluster may have gets %v", err)
+		}
+		if err := kerr.ErrorForCode(topics[1].ErrorCode); err != nil {
+			l.t.Errorf("this may be a mere outage, and a known topic gets %v", err)
+		}
+	})
+}
+
+func TestAnOldSiteGivesNoListOfAllTopics(t *testing.T) {
+	withOldSite(t, func(l *ledger, client *kgo.Client, _ kadm.Offsets) {
 		var verdict error
-		if topics, _ := kadm.NewClient(client).ListTopics(l.t.Context(), "later"); errors.Is(topics["later"].Err, kerr.UnknownTopicOrPartition) {
-			verdict = errors.New("a topic that the restored cluster may have is called unknown")
+		if topics, err := kadm.NewClient(client).ListTopics(l.t.Context()); err == nil && topics.Error() == nil {
+			verdict = errors.New("the list of all topics lacks those that the restored cluster may have made")
 		}
 		knownbug.Shows(l.t, verdict)
 	})

@@ -89,6 +89,9 @@ type Config struct {
 	Limits     Limits
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+
+	// ConfirmEpoch must succeed before Metadata calls a topic unknown. It may be nil.
+	ConfirmEpoch func(context.Context) error
 }
 
 // ProducerIDs is the part of cluster.ProducerIDs that a Server uses.
