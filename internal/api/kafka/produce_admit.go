@@ -89,7 +89,7 @@ func (c *conn) refuseRevoked(r *request) error {
 // revocationGrace is how long a Produce may go on by the rights of its arrival. A revocation must hold within five seconds.
 const revocationGrace = 4 * time.Second
 
-// revoked is the ingest.Request's Revoked. It spares a batch that is on time, since stopping one costs its neighbours a retry.
+// revoked is the ingest.Request's Revoked. It spares a batch that is on time, since stopping one delays its band by a PUT.
 func (r *request) revoked(b *ingest.Batch) bool {
 	if time.Since(r.arrived) < revocationGrace {
 		return false

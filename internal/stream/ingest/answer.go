@@ -84,6 +84,11 @@ func (w *Writer) answerBlock(running context.Context, o *offer, block *block, ou
 	var batches, records int
 	var orphans []*Batch
 	for i, b := range block.batches {
+		if o.revoked[b] {
+			w.metrics.refused.WithLabelValues("unknown").Inc()
+			b.finish(-1, errRevoked)
+			continue
+		}
 		outcome := &outcomes[i]
 		var err error
 		switch {

@@ -37,8 +37,9 @@ type offer struct {
 	// deferred says that the PUT should not wait for a claim.
 	deferred bool
 	guards   []guard
-	// withdrawal is why its withdrawn batches are refused.
+	// withdrawal is why its withdrawn batches are refused, but for those that are revoked.
 	withdrawal error
+	revoked    map[*Batch]bool
 
 	// Either err is set, or the claim that the catalog holds, and the result that says so.
 	err       error
@@ -199,13 +200,32 @@ func (s *sequencers) stored(u *upload, which uint8) {
 	}
 }
 
-// awaitResult returns once o is settled. If ctx ends first, it gives o up.
-func (s *sequencers) awaitResult(ctx context.Context, o *offer) {
+// awaitResult returns once o is settled. It gives o up when running ends, or at the
+// deadline. One that has by then been claimed again may wait until the other deadline.
+func (s *sequencers) awaitResult(running context.Context, o *offer, deadline, ifClaimedAgain time.Time) {
+	if o.settlesBy(running, deadline) {
+		return
+	}
+	if s.wasClaimedAgain(o) && o.settlesBy(running, ifClaimedAgain) {
+		return
+	}
+	s.abandon(errNoResult, o)
+}
+
+func (o *offer) settlesBy(running context.Context, deadline time.Time) bool {
 	select {
 	case <-o.done:
-	case <-ctx.Done():
-		s.abandon(errNoResult, o)
+		return true
+	case <-running.Done():
+	case <-time.After(time.Until(deadline)):
 	}
+	return false
+}
+
+func (s *sequencers) wasClaimedAgain(o *offer) bool {
+	s.mu.Lock()
+	defer s.unlock()
+	return len(o.claims) > 1
 }
 
 // abandon gives up those of the offers that are not settled.

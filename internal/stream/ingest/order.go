@@ -228,7 +228,9 @@ func (o *offer) withdraw(index int32) {
 	}
 }
 
-// hasWithdrawals reports whether c refuses every batch that has been withdrawn.
+// hasWithdrawals reports whether c writes no batch that has been withdrawn. A retry is not refused, but writes nothing.
 func (o *offer) hasWithdrawals(c *sequence.Claim) bool {
-	return !slices.ContainsFunc(o.report.Withdrawn, func(index int32) bool { return c.Outcomes[index].Err == nil })
+	return !slices.ContainsFunc(o.report.Withdrawn, func(index int32) bool {
+		return c.Outcomes[index].Err == nil && !c.Outcomes[index].Repeats
+	})
 }

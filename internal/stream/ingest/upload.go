@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"sync"
 	"time"
 
@@ -39,7 +38,8 @@ func newUpload(submitted time.Time, patience time.Duration) *upload {
 
 // write takes u through all its steps, and returns when every batch has its result.
 func (w *Writer) write(running context.Context, u *upload) {
-	ctx, cancel := context.WithDeadline(running, u.flushed.Add(w.cfg.Timeout))
+	deadline := u.flushed.Add(w.cfg.Timeout)
+	ctx, cancel := context.WithDeadline(running, deadline)
 	defer cancel()
 
 	err := w.store(ctx, u)
@@ -48,11 +48,14 @@ func (w *Writer) write(running context.Context, u *upload) {
 		w.sequencers.abandon(err, u.offers...)
 	}
 
+	// A claim that replaces another needs a PUT of its own, which a slow store takes as long over as the first.
+	twoPuts := u.flushed.Add(min(2*took+w.cfg.Timeout/8, 2*w.cfg.Timeout))
+
 	// Each band is answered by itself, since one may wait for a new sequencer.
 	var answers sync.WaitGroup
 	for _, o := range u.offers {
 		answers.Go(func() {
-			w.sequencers.awaitResult(ctx, o)
+			w.sequencers.awaitResult(running, o, deadline, twoPuts)
 			w.noteSettled(o, took)
 			w.answer(running, o)
 		})
@@ -99,7 +102,9 @@ func (w *Writer) store(ctx context.Context, u *upload) error {
 	if crc32.Checksum(data, castagnoli) != checksum {
 		return w.mismatch(errors.New(u.name + " changed in memory while it was uploaded"))
 	}
-	w.abandonRevoked(u)
+	for _, o := range u.offers {
+		w.sequencers.withdrawRevoked(o)
+	}
 	w.sequencers.stored(u, stored)
 
 	w.metrics.segments.Inc()
@@ -108,22 +113,34 @@ func (w *Writer) store(ctx context.Context, u *upload) error {
 	return nil
 }
 
-var errRevoked = errors.New("the right to a batch in the same commit was revoked while it waited")
+// errRevoked is not ErrRefused, since the bucket may have a claim that gives the batch offsets.
+var errRevoked = fmt.Errorf("%w: the right to write it was revoked while it waited", ErrUnknown)
 
-// abandonRevoked gives up the offers that may no longer be committed. A claim stands or falls
-// whole, so other users' batches in it time out too.
-func (w *Writer) abandonRevoked(u *upload) {
-	for _, o := range u.offers {
-		if slices.ContainsFunc(o.blocks, (*block).hasRevoked) {
-			w.sequencers.abandon(errRevoked, o)
+// withdrawRevoked takes out of o the batches that may no longer be committed. Its sequencer learns
+// of that with the report that o is stored, so it commits no claim that has them, and makes one for the rest.
+func (s *sequencers) withdrawRevoked(o *offer) {
+	var index int32
+	for _, block := range o.blocks {
+		for _, b := range block.batches {
+			if b.Author != 0 && b.request.Revoked != nil && b.request.Revoked(b) {
+				s.revoke(o, index, b)
+			}
+			index++
 		}
 	}
 }
 
-func (k *block) hasRevoked() bool {
-	return slices.ContainsFunc(k.batches, func(b *Batch) bool {
-		return b.Author != 0 && b.request.Revoked != nil && b.request.Revoked(b)
-	})
+func (s *sequencers) revoke(o *offer, index int32, b *Batch) {
+	s.mu.Lock()
+	defer s.unlock()
+	if o.settled() {
+		return
+	}
+	if o.revoked == nil {
+		o.revoked = map[*Batch]bool{}
+	}
+	o.revoked[b] = true
+	o.withdraw(index)
 }
 
 // prepare does all that must come before u is offered.

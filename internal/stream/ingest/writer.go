@@ -71,6 +71,7 @@ type Config struct {
 	// EncodingBytes is for the copies that are made of segments while they are encoded: 160 MiB.
 	EncodingBytes int
 	// Timeout is how long a batch may wait for the store and the catalog.
+	// One that needs a second PUT of a slow store may wait up to twice as long.
 	Timeout time.Duration
 }
 

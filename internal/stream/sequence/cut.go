@@ -149,6 +149,10 @@ func (t *tenure) reportStalls() {
 		} else {
 			waited = min(waited, time.Since(t.open[0].made))
 		}
+		if !hindered && t.open[0].late.storing {
+			// A writer whose own PUT was as slow would store the claim no sooner, and would have to begin again.
+			patience = max(patience, 2*o.stored.Sub(o.arrived))
+		}
 		if waited >= patience {
 			o.member.lastStalled = time.Now()
 			o.member.session.reply(&Stalled{Band: t.b.id})

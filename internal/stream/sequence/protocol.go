@@ -229,7 +229,7 @@ type Report struct {
 	// Approved is the Term of a Contested Claim after which the writer read the routing, and had nothing
 	// more to withdraw. To carry a Contested Claim is to approve it.
 	Approved lane.Position
-	// Withdrawn are the indexes, as in Outcomes, of guarded batches that must be refused. It only grows.
+	// Withdrawn are the indexes, as in Outcomes, of guarded or revoked batches that must not be written. It only grows.
 	Withdrawn []int32
 
 	// Abandoned says that the writer has given the offer up. No Result need follow.
