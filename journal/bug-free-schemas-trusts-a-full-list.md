@@ -12,4 +12,4 @@
 
 **Test.** `TestOnlySchemasThatNoEventNamesAreFreedWhateverTheLayoutLists`, `TestAKeyKeepsTheSchemaThatItNames` and `TestNoSchemaIsFreedWhileATableFileIsMissing`.
 
-**Cost.** One read of all tables, also without `--yes`; not measured on a large cluster. Binary data that begins like a schema's id keeps that schema. Events that arrive during the read are covered only by the layouts, which are read again at the end.
+**Cost.** One read of all tables, also without `--yes`; not measured on a large cluster. Binary data that begins like a schema's id keeps that schema. Events that arrive during the read have [an account of their own](bug-free-schemas-misses-events-sent-meanwhile.md).

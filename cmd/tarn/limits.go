@@ -127,14 +127,19 @@ func (c *freeSchemasCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong
 		announce := func(topics, schemas int) {
 			fmt.Fprintf(os.Stderr, "Reading the table files of %d topics, to keep any of %d schemas that events name.\n", topics, schemas)
 		}
-		schemas, purge, err := usage.PlanSchemas(ctx, member, store, c.Owner, c.Subjects, announce, log)
+		purger, purge, err := usage.PlanSchemas(ctx, member, store, c.Owner, c.Subjects, announce, log)
 		if err != nil {
 			return err
 		}
 		printSome("subject", purge.Subjects)
-		what := fmt.Sprintf("%d subjects and %d schemas, of %d KiB", len(purge.Subjects), len(purge.Schemas), purge.Bytes>>10)
+		what := func() string {
+			return fmt.Sprintf("%d subjects and %d schemas, of %d KiB", len(purge.Subjects), len(purge.Schemas), purge.Bytes>>10)
+		}
 		return confirmed(c.Yes, what, func() error {
-			return lastingly(ctx, member, store, log, func() error { return schemas.Purge(ctx, purge) })
+			return lastingly(ctx, member, store, log, func() (err error) {
+				purge, err = purger.Purge(ctx, purge)
+				return err
+			})
 		})
 	})
 }
@@ -158,7 +163,8 @@ func (c *freeGroupsCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.
 			return err
 		}
 		printSome("group", names)
-		return confirmed(c.Yes, fmt.Sprintf("%d groups", len(names)), func() error {
+		what := func() string { return fmt.Sprintf("%d groups", len(names)) }
+		return confirmed(c.Yes, what, func() error {
 			return lastingly(ctx, member, store, log, func() error { return usage.DeleteGroups(ctx, member, names) })
 		})
 	})
@@ -176,14 +182,14 @@ func printSome(kind string, names []string) {
 	}
 }
 
-func confirmed(yes bool, what string, remove func() error) error {
+func confirmed(yes bool, what func() string, remove func() error) error {
 	if !yes {
-		fmt.Printf("This would remove %s. Add --yes to do it.\n", what)
+		fmt.Printf("This would remove %s. Add --yes to do it.\n", what())
 		return nil
 	}
 	if err := remove(); err != nil {
 		return fmt.Errorf("%w; run it again for the rest", err)
 	}
-	fmt.Printf("Removed %s.\n", what)
+	fmt.Printf("Removed %s.\n", what())
 	return nil
 }

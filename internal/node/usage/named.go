@@ -26,7 +26,7 @@ const (
 	indexCacheBytes = 16 << 20
 )
 
-// A search finds out which of some schemas the events in tables name. No layout can tell: it lists only so
+// A search finds out which of some schemas events name. No layout can tell: it lists only so
 // many, and none that was registered after the fold, that fits no column, or that came while columns were off.
 type search struct {
 	catalog catalog.Reader
@@ -37,6 +37,9 @@ type search struct {
 	schemas *schema.Set
 	found   map[schema.ID]*atomic.Bool // has those that are looked for
 	missing atomic.Int64
+
+	doneFiles sync.Map // by name
+	doneSlots sync.Map // the lane.Position up to which each slotOfLane has been read
 }
 
 func newSearch(cat catalog.Reader, store objstore.Store, set *schema.Set, ids []schema.ID) *search {
@@ -64,14 +67,13 @@ func (s *search) readTables(ctx context.Context, topics []*topic.Topic) error {
 	all.SetLimit(maxParallelReads)
 	for _, t := range topics {
 		all.Go(func() (err error) {
-			var done sync.Map
 			for range maxPasses {
-				if err = s.readTable(ctx, t.ID, &done); !errors.Is(err, objstore.ErrNotFound) {
+				if err = s.readTable(ctx, t.ID); !errors.Is(err, objstore.ErrNotFound) {
 					break
 				}
 			}
 			if err != nil {
-				return fmt.Errorf("nothing was removed: the events of topic %s may name these schemas, and cannot be read: %w", t.Name, err)
+				return fmt.Errorf("the events of topic %s may name these schemas, and cannot be read: %w", t.Name, err)
 			}
 			return nil
 		})
@@ -80,7 +82,7 @@ func (s *search) readTables(ctx context.Context, topics []*topic.Topic) error {
 }
 
 // readTable reads the files that a table has now, but for those that are done.
-func (s *search) readTable(ctx context.Context, id topic.ID, done *sync.Map) error {
+func (s *search) readTable(ctx context.Context, id topic.ID) error {
 	table, err := index.ReadTable(ctx, s.catalog, id)
 	if err != nil {
 		return err
@@ -94,7 +96,7 @@ func (s *search) readTable(ctx context.Context, id topic.ID, done *sync.Map) err
 		if s.isOver() {
 			break
 		}
-		if _, isDone := done.Load(file.Object); isDone || !file.HasObject() {
+		if _, isDone := s.doneFiles.Load(file.Object); isDone || !file.HasObject() {
 			continue
 		}
 		s.reads <- struct{}{}
@@ -103,7 +105,7 @@ func (s *search) readTable(ctx context.Context, id topic.ID, done *sync.Map) err
 			if err := s.readFile(ctx, file); err != nil {
 				return fmt.Errorf("%s: %w", file.Object, err)
 			}
-			done.Store(file.Object, true)
+			s.doneFiles.Store(file.Object, true)
 			return nil
 		})
 	}

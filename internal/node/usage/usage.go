@@ -96,39 +96,72 @@ func open(ctx context.Context, c *cluster.Cluster, log *slog.Logger) (*topic.Reg
 	return topics, schemas, tables, err
 }
 
-// PlanSchemas returns what a purge would remove, and the registry that carries it out.
+// A Purger carries out what PlanSchemas has planned.
+type Purger struct {
+	schemas *schema.Registry
+	topics  *topic.Registry
+	named   *search
+}
+
+// PlanSchemas returns what a purge would remove, and what carries it out.
 // It calls announce before it reads the tables' files, which may take long.
 func PlanSchemas(ctx context.Context, c *cluster.Cluster, store objstore.Store, user, subjectPrefix string,
 	announce func(topics, schemas int), log *slog.Logger,
-) (*schema.Registry, schema.Purge, error) {
+) (*Purger, schema.Purge, error) {
 	schemas, purge, err := planByLayouts(ctx, c, user, subjectPrefix, log)
-	if err != nil || len(purge.Schemas) == 0 {
-		return schemas, purge, err
+	if err != nil {
+		return nil, schema.Purge{}, err
 	}
 	topics, err := topic.Open(ctx, c.Catalog(), c, log)
 	if err != nil {
 		return nil, schema.Purge{}, err
 	}
+	p := &Purger{schemas: schemas, topics: topics, named: newSearch(c.Catalog(), store, schemas.Current(), purge.Schemas)}
+	if len(purge.Schemas) == 0 {
+		return p, purge, nil
+	}
 	all := topics.Current().All()
 	announce(len(all), len(purge.Schemas))
-	named := newSearch(c.Catalog(), store, schemas.Current(), purge.Schemas)
-	if err := named.readTables(ctx, all); err != nil {
-		return nil, schema.Purge{}, err
+	err = p.named.readTables(ctx, all)
+	if err == nil {
+		err = p.named.readNews(ctx, topics)
+	}
+	if err != nil {
+		return nil, schema.Purge{}, fmt.Errorf("nothing was removed: %w", err)
 	}
 
 	// Tables may have taken up more schemas meanwhile.
-	schemas, purge, err = planByLayouts(ctx, c, user, subjectPrefix, log)
+	p.schemas, purge, err = planByLayouts(ctx, c, user, subjectPrefix, log)
 	if err != nil {
 		return nil, schema.Purge{}, err
 	}
-	unused := schema.Purge{Subjects: purge.Subjects}
-	for _, id := range purge.Schemas {
-		if s := schemas.Current().ByID(id); s != nil && named.isUnused(id) {
+	return p, p.withoutNamed(purge), nil
+}
+
+// Purge carries out a plan, but for the schemas that events have named since, and returns what that leaves of it.
+//
+// The subjects go before the last look at the events. From then on no producer can find one of the ids
+// there, and one that registers the schema anew puts it in use, which the removal's transaction checks.
+func (p *Purger) Purge(ctx context.Context, plan schema.Purge) (schema.Purge, error) {
+	if err := p.schemas.Purge(ctx, schema.Purge{Subjects: plan.Subjects}); err != nil {
+		return schema.Purge{}, err
+	}
+	if err := p.named.catchUp(ctx, p.topics); err != nil {
+		return schema.Purge{}, fmt.Errorf("removed %d subjects and no schema, so leave out --subjects from now on: %w", len(plan.Subjects), err)
+	}
+	plan = p.withoutNamed(plan)
+	return plan, p.schemas.Purge(ctx, schema.Purge{Schemas: plan.Schemas})
+}
+
+func (p *Purger) withoutNamed(plan schema.Purge) schema.Purge {
+	unused := schema.Purge{Subjects: plan.Subjects}
+	for _, id := range plan.Schemas {
+		if s := p.schemas.Current().ByID(id); s != nil && p.named.isUnused(id) {
 			unused.Schemas = append(unused.Schemas, id)
 			unused.Bytes += int64(len(s.Text))
 		}
 	}
-	return schemas, unused, nil
+	return unused
 }
 
 // planByLayouts spares only the schemas that layouts list.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -16,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -154,9 +156,137 @@ func TestASchemaThatIsFirstNamedWhileTheTablesAreReadIsNotFreed(t *testing.T) {
 	if err != nil || !produced.Load() {
 		t.Fatalf("the table was not read: %v", err)
 	}
-	var verdict error
 	if len(purge.Schemas) > 0 {
-		verdict = errors.New("the schema of an acknowledged event would be removed")
+		t.Error("the schema of an acknowledged event would be removed")
 	}
-	knownbug.Shows(t, verdict)
+}
+
+func isRegistered(t *testing.T, w *tabletest.World, id schema.ID) bool {
+	set, _ := registerKinds(t, w)
+	return set.ByID(id) != nil
+}
+
+func TestASchemaThatIsFirstNamedAfterThePlanIsNotFreed(t *testing.T) {
+	for name, send := range map[string]func(*tabletest.World, *topic.Topic){
+		"unfolded":       func(w *tabletest.World, raw *topic.Topic) { w.Produce(raw) },
+		"in a new topic": func(w *tabletest.World, _ *topic.Topic) { w.Produce(w.Create("new", 40)) },
+		"folded and swept": func(w *tabletest.World, raw *topic.Topic) {
+			object := w.Produce(raw)
+			w.Propose(raw)
+			w.Commit(raw)
+			w.Must(w.Store.Delete(t.Context(), object))
+		},
+		"behind a backlog": func(w *tabletest.World, raw *topic.Topic) {
+			value := w.Value
+			w.Value = ""
+			for range 2 * maxTailEntries {
+				w.Produce(raw)
+			}
+			w.Value = value
+			w.Produce(raw)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := tabletest.New(t, time.Minute)
+			raw := w.Create("raw", 1)
+			_, ids := registerKinds(t, w, "double", "int")
+			w.Produce(raw)
+			purger, plan, err := PlanSchemas(t.Context(), w.Cluster, w.Store, "", "orders-", func(int, int) {}, w.Logger)
+			w.Must(err)
+
+			w.Value = string(frame(ids[1]))
+			send(w, raw)
+			removed, err := purger.Purge(t.Context(), plan)
+			w.Must(err)
+			if !slices.Equal(removed.Schemas, ids[:1]) || isRegistered(t, w, ids[0]) || !isRegistered(t, w, ids[1]) {
+				t.Errorf("schemas %v were removed, and only %d is unused", removed.Schemas, ids[0])
+			}
+		})
+	}
+}
+
+func TestASegmentThatGoesIsPassedOverOnlyIfItWasFolded(t *testing.T) {
+	for _, folded := range []bool{true, false} {
+		w := tabletest.New(t, time.Minute)
+		raw := w.Create("raw", 1)
+		_, ids := registerKinds(t, w, "double")
+		store := objstore.NewFaulty(w.Store, 1)
+		purger, plan, err := PlanSchemas(t.Context(), w.Cluster, store, "", "orders-", func(int, int) {}, w.Logger)
+		w.Must(err)
+
+		w.Value = string(frame(ids[0]))
+		object := w.Produce(raw)
+		beforeFirstRead(store, object, func() {
+			if folded {
+				w.Propose(raw)
+				w.Commit(raw)
+			}
+			w.Must(w.Store.Delete(t.Context(), object))
+		})
+		_, err = purger.Purge(t.Context(), plan)
+		if kept := isRegistered(t, w, ids[0]); !kept || (err == nil) != folded {
+			t.Errorf("folded: %v, kept: %v, error: %v", folded, kept, err)
+		}
+	}
+}
+
+func beforeFirstRead(store *objstore.Faulty, object string, act func()) {
+	act = sync.OnceFunc(act)
+	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		if call.Name == object {
+			act()
+		}
+		return do()
+	})
+}
+
+// purgeBesideAProducer names a schema during a read of the newest events, which takes so long.
+func purgeBesideAProducer(t *testing.T, read time.Duration) error {
+	w := tabletest.New(t, time.Minute)
+	raw := w.Create("raw", 1)
+	_, ids := registerKinds(t, w, "double")
+	store := objstore.NewFaulty(w.Store, 1)
+	purger, plan, err := PlanSchemas(t.Context(), w.Cluster, store, "", "orders-", func(int, int) {}, w.Logger)
+	w.Must(err)
+
+	beforeFirstRead(store, w.Produce(raw), func() {
+		if set, _ := registerKinds(t, w); len(set.Subjects()) > 0 {
+			t.Error("a producer could still find the id under its subject")
+		}
+		w.Value = string(frame(ids[0]))
+		w.Produce(raw)
+		time.Sleep(read)
+	})
+	_, err = purger.Purge(t.Context(), plan)
+	if err != nil || w.Value == "" {
+		t.Fatalf("the lane was not read: %v", err)
+	}
+	if !isRegistered(t, w, ids[0]) {
+		return errors.New("the schema of an acknowledged event was removed")
+	}
+	return nil
+}
+
+func TestALongLookAtTheNewestEventsIsFollowedByAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := purgeBesideAProducer(t, 2*briefRound); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestASchemaThatIsFirstNamedDuringTheLastLookIsNotFreed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { knownbug.Shows(t, purgeBesideAProducer(t, 0)) })
+}
+
+func TestNoSchemaIsFreedWhileATopicCannotBeRead(t *testing.T) {
+	w := tabletest.New(t, time.Minute)
+	_, ids := registerKinds(t, w, "double")
+	w.Value = string(frame(ids[0]))
+	w.Produce(w.Create("raw", 1))
+	_, err := w.Catalog.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(topic.Key("raw").Start, []byte("damaged"))}})
+	w.Must(err)
+	if _, purge, err := PlanSchemas(t.Context(), w.Cluster, w.Store, "", "orders-", func(int, int) {}, w.Logger); err == nil {
+		t.Errorf("schemas %v would be removed", purge.Schemas)
+	}
 }
