@@ -38,3 +38,4 @@ Looks that are not shared [failed too, and the bug was narrowed in another way](
 
 Its bytes and address are those of the bucket after it has lost objects, on which nodes must start and take events. After one such event the original must be refused. So an audit of names at the start cannot help.
 Left to try: the marks' `Last-Modified`, which [most copies change](bucket-move.md), as the sign that calls for such an audit. The store's interface has no dates yet.
+That could only narrow it. Replication keeps those dates, so its unfinished copy answers every request as the damaged bucket would, and any rule that refuses the one keeps a cluster down on the other.
