@@ -9,7 +9,3 @@ func TestDuckDBWithASlowClockReadsTheNewestSnapshot(t *testing.T) {
 func TestAKafkaJSRewindOutlastsAPauseOfTheCatalog(t *testing.T) {
 	play(t, "clients/kafkajs-rewind-in-a-catalog-pause", "--monitor")
 }
-
-func TestRowsAreTypedThoughOneFoldNamesManySharedSchemas(t *testing.T) {
-	play(t, "operator/many_shared_schemas.py")
-}

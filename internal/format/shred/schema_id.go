@@ -126,6 +126,22 @@ func messageOf(value, header []byte) []int {
 // Schemas returns what v has sighted.
 func (v *Survey) Schemas() []*Sighted { return slices.Concat(v.schemas, v.keySchemas) }
 
+// KnowsMoreSchemas reports whether l has a plan or a GUID that old lacks. One Survey, and one growth, take only
+// so many schemas. So events that have brought a table some may name further ones, and need another Survey.
+// That ends, because a layout's size is bounded.
+func (l Layout) KnowsMoreSchemas(old Layout) bool { return l.schemaNames() > old.schemaNames() }
+
+// schemaNames counts the ways in which an event can name one of l's plans.
+func (l Layout) schemaNames() int {
+	count := len(l.Plans) + len(l.Aliases)
+	for _, p := range l.Plans {
+		if p.GUID != uuid.Nil {
+			count++
+		}
+	}
+	return count
+}
+
 func (v *Survey) sightKey(name SchemaName) {
 	isSame := func(other *Sighted) bool { return other.Name == name }
 	if len(v.keySchemas) < maxSightedSchemas && !slices.ContainsFunc(v.keySchemas, isSame) {
@@ -146,7 +162,7 @@ func (v *Survey) sight(name SchemaName, value, header []byte) {
 		}
 	}
 	if sighted == nil {
-		if len(v.schemas) == maxSightedSchemas {
+		if len(v.schemas) == maxSightedSchemas || v.IsRegistered != nil && !v.IsRegistered(name) {
 			return
 		}
 		sighted = &Sighted{Name: name}

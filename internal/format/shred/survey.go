@@ -37,6 +37,8 @@ const (
 type Survey struct {
 	// OnlySchemas leaves members alone.
 	OnlySchemas bool
+	// IsRegistered, if set, keeps values that only begin as a frame does from crowding out real schemas.
+	IsRegistered func(SchemaName) bool
 
 	schemas     []*Sighted
 	keySchemas  []*Sighted // apart, since a key that is a number looks like a frame, and would crowd out the others

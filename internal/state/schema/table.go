@@ -67,6 +67,9 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	return layout, nil
 }
 
+// Has reports whether an id or a GUID is that of a schema. Call Sync first.
+func (r *Registry) Has(name shred.SchemaName) bool { return r.Current().named(name) != nil }
+
 // unframed returns the versions of a subject that a binary value without a schema id is tried under.
 func (s *Set) unframed(subject string, l shred.Layout) (ids []int) {
 	for _, v := range slices.Backward(s.Subject(subject).Upto(Live)) {

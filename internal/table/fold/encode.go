@@ -27,7 +27,7 @@ type file struct {
 	oldestMs, newestMs int64 // of its entries
 
 	given   *tablefile.Layout // to be written under, or nil for the job's newest
-	layout  int               // the version of its writer's
+	layout  tablefile.Layout  // its writer's
 	survey  *shred.Survey     // of what its layout had no columns for, or nil
 	writer  *tablefile.Writer // until it is finished
 	meter   meter
@@ -47,34 +47,46 @@ type fault struct {
 // once the layout has grown. That is rare, and cheaper than looking through all
 // events first. If the layout cannot grow now, that table gets no file, since SQL
 // would miss the fields; the error tells why, and the other files are good.
+// Events that name more new schemas than one growth takes are written until the table has them all.
 func (e *Encoder) encode(ctx context.Context, b batch, fetched map[segment.Ref]fetched) (files []*file, faults []fault, err error) {
 	drafts, faults := e.write(ctx, b, fetched, nil)
-
-	// A still newer layout would not do: it may lack a note of what the events leave over under it.
-	outgrown := map[*Job]*tablefile.Layout{}
-	for _, f := range drafts {
-		if f.survey != nil && !f.survey.Empty() {
-			layout, growErr := f.job.Grower.Grow(ctx, f.survey)
-			if growErr != nil {
-				err = growErr
-				continue
+	for len(drafts) > 0 {
+		// A still newer layout would not do: it may lack a note of what the events leave over under it.
+		outgrown := map[*Job]*tablefile.Layout{}
+		gainedSchemas := map[*Job]bool{}
+		for _, f := range drafts {
+			if f.survey != nil && !f.survey.Empty() {
+				layout, growErr := f.job.Grower.Grow(ctx, f.survey)
+				if growErr != nil {
+					err = growErr
+					continue
+				}
+				if layout.Version != f.layout.Version {
+					outgrown[f.job] = &layout
+					gainedSchemas[f.job] = layout.KnowsMoreSchemas(f.layout)
+				}
 			}
-			if layout.Version != f.layout {
-				outgrown[f.job] = &layout
+			if outgrown[f.job] == nil {
+				files = append(files, f)
 			}
 		}
-		if outgrown[f.job] == nil {
-			files = append(files, f)
+		if len(outgrown) == 0 {
+			break
 		}
-	}
 
-	again := slices.DeleteFunc(slices.Clone(b), func(p piece) bool { return outgrown[p.job] == nil })
-	if len(again) > 0 {
-		// The second writing meets the same faults.
+		// The next writing meets the same faults.
 		faults = slices.DeleteFunc(faults, func(f fault) bool { return outgrown[f.job] != nil })
+		again := slices.DeleteFunc(slices.Clone(b), func(p piece) bool { return outgrown[p.job] == nil })
 		rewritten, moreFaults := e.write(ctx, again, fetched, outgrown)
-		files = append(files, rewritten...)
 		faults = append(faults, moreFaults...)
+		drafts = nil
+		for _, f := range rewritten {
+			if gainedSchemas[f.job] && f.survey != nil && len(f.survey.Schemas()) > 0 {
+				drafts = append(drafts, f)
+			} else {
+				files = append(files, f)
+			}
+		}
 	}
 	for _, f := range files {
 		e.count(&f.info)
@@ -169,7 +181,7 @@ func (e *Encoder) add(f *file, pieces batch, records []slotBatches) (err error) 
 			f.writer.SkipAudit()
 		}
 		f.writer.SetOptions(f.job.Options)
-		f.layout = layout.Version
+		f.layout = layout
 		if f.job.Grower != nil {
 			f.survey = f.job.Grower.NewSurvey()
 			f.writer.Survey(f.survey)
@@ -232,7 +244,7 @@ func (e *Encoder) finish(f *file) (err error) {
 		// Holes have no rows to date them, and must not expire before their time.
 		f.info.MinCommit, f.info.MaxCommit = f.oldestMs, f.newestMs
 	}
-	e.writers.put(f.job.Topic, f.layout, f.writer)
+	e.writers.put(f.job.Topic, f.layout.Version, f.writer)
 	f.writer = nil
 	return nil
 }

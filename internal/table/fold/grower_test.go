@@ -30,6 +30,8 @@ type noSchemas struct{}
 
 func (noSchemas) Sync(context.Context) error { return nil }
 
+func (noSchemas) Has(shred.SchemaName) bool { return false }
+
 func (noSchemas) Evolve(_ string, l tablefile.Layout, _ []*shred.Sighted) (tablefile.Layout, error) {
 	return l, nil
 }
@@ -78,20 +80,22 @@ func (g *growth) stored() *index.Table {
 	return table
 }
 
-// job returns that of a node which has just read the table, for one event.
-func (g *growth) job(n growthNode, value string) Job {
+// job returns that of a node which has just read the table, for one batch.
+func (g *growth) job(n growthNode, values ...string) Job {
 	grower, err := n.Current(g.t.Context(), n.Topics.Current().ByID(g.topic.ID), g.stored())
 	g.must(err)
 	share := g.topic.Shares()[0]
 	b := record.NewBuilder(nil, 0)
-	b.Add(&record.Record{Timestamp: 1, Value: []byte(value)})
+	for _, value := range values {
+		b.Add(&record.Record{Timestamp: 1, Value: []byte(value)})
+	}
 	block := segment.Block{Lane: uint32(share.Lane), Data: b.Finish()}
 	block.Ends = slices.Repeat([]int{len(block.Data)}, lane.Slots)
 	name, data := segment.Folder+n.Cluster.NewName(), segment.Append(nil, &block, segment.Plain)
 	g.must(g.store.Put(g.t.Context(), name, data))
 	entries, _ := lane.NewState(share.Lane).Sequence([]lane.Offer{{
 		Block: segment.Ref{Segment: name, Length: int64(len(data))}, BlockBytes: len(block.Data),
-		Batches: []lane.Batch{{Producer: record.NoProducer, MaxTimestamp: 1, Count: 1, Slot: share.FirstSlot}},
+		Batches: []lane.Batch{{Producer: record.NoProducer, MaxTimestamp: 1, Count: int32(len(values)), Slot: share.FirstSlot}},
 	}}, nil, time.Now().UnixMilli())
 	return Job{Topic: g.topic.ID, Grower: grower, Sources: []Source{{Share: share, Entries: entries}}}
 }

@@ -38,6 +38,8 @@ var ErrLayoutRefused = errors.New("the table's new columns cannot be stored")
 type Schemas interface {
 	// Sync learns of every schema that was registered before the call.
 	Sync(ctx context.Context) error
+	// Has reports whether a schema is registered, for any topic. It is asked for each event, so it must be cheap.
+	Has(name shred.SchemaName) bool
 	// Evolve returns old grown by the topic's schemas, or old itself, with the
 	// same Version, if it has them all. sighted are further ones that its events name.
 	Evolve(topic string, old tablefile.Layout, sighted []*shred.Sighted) (tablefile.Layout, error)
@@ -183,7 +185,7 @@ func (g *Grower) NewSurvey() *shred.Survey {
 		return nil
 	}
 	// A table that has inferred columns may get more one day, and must know then what its rows have left over.
-	return &shred.Survey{OnlySchemas: !g.infers && layout.Inferred == nil}
+	return &shred.Survey{OnlySchemas: !g.infers && layout.Inferred == nil, IsRegistered: g.layouts.Schemas.Has}
 }
 
 // Grow returns a layout that is in the catalog, and has all the columns that the

@@ -21,6 +21,8 @@ type oneField string
 
 func (oneField) Sync(context.Context) error { return nil }
 
+func (oneField) Has(shred.SchemaName) bool { return true }
+
 func (f oneField) Evolve(_ string, l tablefile.Layout, _ []*shred.Sighted) (tablefile.Layout, error) {
 	if !slices.ContainsFunc(l.Typed, func(c column.Column) bool { return c.Name == string(f) }) {
 		l.Version, l.Typed = l.Version+1, append(slices.Clip(l.Typed), column.Column{ID: column.FirstTypedID + len(l.Typed), Name: string(f)})

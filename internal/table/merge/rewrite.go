@@ -18,7 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
-// maxWrites bounds how often one file is written because it brought new columns.
+// maxWrites bounds how often one file is written because it brought new columns, other than those of schemas.
 const maxWrites = 3
 
 // errNotNow means that a rewrite must wait for a later pass. It is no failure.
@@ -192,7 +192,7 @@ func (r *rewrite) trimOnly(ctx context.Context) error {
 // columns, it adds those to the table and begins again.
 func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 	layout := r.grower.Layout()
-	for try := 1; ; try++ {
+	for try := 1; ; {
 		var survey *shred.Survey
 		if try < maxWrites {
 			survey = r.grower.NewSurvey()
@@ -208,6 +208,9 @@ func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 		grown, err := r.grower.Grow(ctx, survey)
 		if err != nil || grown.Version == layout.Version {
 			return rewriter, err
+		}
+		if !grown.KnowsMoreSchemas(layout) {
+			try++
 		}
 		layout = grown
 	}
