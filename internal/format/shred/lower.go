@@ -23,6 +23,7 @@ func (c *claimer) lowerRecords() {
 		for _, union := range unions {
 			l.into(union, record)
 		}
+		l.withholdMisleading(unions[len(unions)-1], record)
 	}
 }
 
@@ -54,6 +55,35 @@ func (l lowering) into(union, record occurrence) {
 		up.whole = whole.stored.Column
 		up.isOlder = true
 		up.fields(record, l.tree.Root, to)
+	}
+}
+
+// withholdMisleading takes their names from the columns in which a record's rows
+// differ from what the newest union's readers get, and which no Fill can put right.
+func (l lowering) withholdMisleading(union, record occurrence) {
+	whole := union.members()[0]
+	branch, found := l.branchFor(whole, record)
+	if _, isLowered := l.filled[branch.stored.Column]; !found || !isLowered {
+		return
+	}
+
+	// An optional that has gained a branch is shown as text. That is rendered from a row's own union, and these have none.
+	if holder := l.holderOf(l.tree.Root, whole.stored.Name); holder != nil && !holder.Nested() {
+		_, hasUnions := l.origins[union.plan][holder.ID]
+		_, hasRecords := l.origins[l.plan][holder.ID]
+		if hasUnions && !hasRecords {
+			l.lacking = append(l.lacking, holder.ID)
+		}
+	}
+
+	// An earlier version may have had only a namesake of the record, and the cells that it gave stay.
+	if whole.stored.Wire != wireUnion {
+		return
+	}
+	for _, other := range whole.members() {
+		if _, isFilled := l.filled[other.stored.Column]; isFilled && other.stored.Column != branch.stored.Column {
+			l.lacking = append(l.lacking, other.stored.Column)
+		}
 	}
 }
 

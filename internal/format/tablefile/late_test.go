@@ -198,3 +198,27 @@ func TestANameThatHasPassedOnMeansTheLatestFieldInABranchToo(t *testing.T) {
 		register(shred.Schema{Text: `["string",` + latest + `]`}).backfill().
 		want("a", "int: 0").want("value.Order.a", "int: 0").want("value.Order.c", "int: 1")
 }
+
+func TestTheTextOfAUnionHasNoNameIfItLacksTheBareRecords(t *testing.T) {
+	order, refund := avroRecord("Order", `{"name":"amount","type":"int"}`), avroRecord("Refund", `{"name":"why","type":"int"}`)
+	optional, union := shred.Schema{Text: `["null",` + order + `]`}, shred.Schema{Text: `["null",` + order + "," + refund + `]`}
+	newNamedTable(t, shred.Schema{Text: order}).fold("\x01\x02").register(optional).backfill().want("value.amount", "int: 1").
+		register(union).fold("\x03\x02\x06", "\x03\x04\x08").backfill().
+		want("value", "away").want("amount", "int: 1 3 null").want("value_struct.Refund.why", "int: null null 4").
+		register(shred.Schema{Text: `["null",` + order + "," + refund + `,"int"]`}).backfill().want("value", "away")
+
+	newNamedTable(t, optional).fold("\x01\x02\x02").register(union).fold("\x02\x04\x08").backfill().
+		want("value", `string: {"amount":1} {"why":4}`)
+}
+
+func TestABranchLosesItsNameIfItHasRowsThatReadersNowTakeForAnother(t *testing.T) {
+	const amount = `{"name":"amount","type":"int"}`
+	sale, purchase := avroRecord("sales.Order", amount), avroRecord("purchases.Order", amount)
+	one, both := shred.Schema{Text: `["string",` + purchase + "]"}, shred.Schema{Text: `["string",` + purchase + "," + sale + "]"}
+	newNamedTable(t, shred.Schema{Text: sale}).fold("\x01\x02").register(one).backfill().want("value.Order.amount", "int: 1").
+		register(both).fold("\x03\x02\x04", "\x03\x04\x06").backfill().
+		want("value.Order", "away").want("value.Order_.amount", "int: 1 null 3").want("amount", "int: 1 2 3")
+
+	newNamedTable(t, shred.Schema{Text: sale}).fold("\x01\x02").register(both).fold("\x02\x02\x04").backfill().
+		want("value.Order.amount", "int: null 2").want("value.Order_.amount", "int: 1 null")
+}
