@@ -96,7 +96,13 @@ func decoded[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle 
 		if err != nil {
 			return err
 		}
-		return c.respond(r, handle(c.server, c.charging(r.who), r.who, req.(Req)), out)
+		ctx := c.charging(r.who)
+		if r.api.isReceipt {
+			var end context.CancelFunc
+			ctx, end = c.untilClientLeaves(ctx)
+			defer end()
+		}
+		return c.respond(r, handle(c.server, ctx, r.who, req.(Req)), out)
 	})
 }
 

@@ -38,6 +38,7 @@ type pathInfo struct {
 	clientFull   time.Duration // for how long so far the client has had no room for more
 	unsent       uint32        // bytes
 	age          time.Duration // of the connection, if nothing has been sent over it yet
+	closed       bool          // the client has closed its end, or reset it
 }
 
 // paths measures the network between this broker and its clients, which no other node can see.

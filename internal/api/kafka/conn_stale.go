@@ -183,7 +183,8 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 		if err != nil {
 			return err
 		}
-		ctx := c.charging(r.who)
+		ctx, end := c.untilClientLeaves(withMeantTopics(c.charging(r.who), req))
+		defer end()
 		veto := &staleVeto{router: c.server.cfg.Router, opened: c.sentAfter}
 		checking, cancel := context.WithTimeout(ctx, changeLimit)
 		defer cancel()

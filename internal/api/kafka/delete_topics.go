@@ -96,10 +96,14 @@ func (s *Server) change(ctx context.Context, who *caller, op access.Operation, r
 	if err := s.cfg.Topics.Sync(ctx); err != nil {
 		return err
 	}
+	meant := meantIDs(ctx, s.cfg.Topics.Current())
 	finder := s.topicFinder(ctx, who.to(op))
 	t, err := finder.lookUp(ref, 0)
 	if err != nil {
 		return err
+	}
+	if id, named := meant[t.Name]; named && !ref.byID && id != t.ID {
+		return errNewerTopic
 	}
 	return do(ctx, t)
 }

@@ -78,6 +78,7 @@ func readPathInfo(socket *net.TCPConn) (path pathInfo, ok bool) {
 	}
 	path = pathInfo{roundTrip: time.Duration(info.Rtt) * time.Microsecond, sent: info.Data_segs_out, resent: info.Total_retrans}
 	path.clientFull = time.Duration(info.Rwnd_limited) * time.Microsecond
+	path.closed = info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE
 	path.unsent = info.Notsent_bytes
 	if info.Data_segs_out == 0 {
 		path.age = time.Duration(info.Last_data_sent) * time.Millisecond
