@@ -34,6 +34,9 @@ Holding tails back only at brokers with backpressure sent the parts to the other
 
 **Still open.** No run was on time again when it ended. These cores hardly carried the lower rate before the surge either, and the busiest brokers kept their backlog. A last run, at 8,000 and with a load of 170, was late from its start, and so says nothing either. Compactors are still avoided in turn.
 
+With `-brokers 100` on 32 nearly quiet cores, `TestOverloadKeepsItsGoodput` and `TestStalledNodesSetOffNoStorm` each passed their one run. That shows that the rule does no harm there, and not that it helps:
+the fleet carried 249,106 of the surge's 250,000 events/s, with a p99 of 617 ms over the run, so it was never overloaded.
+
 **Tests.** `TestALateRenewalTakesABrokerOutUnlessManyAreStarved`, `TestNoLaneMovesForBalanceUntilAnOverloadIsOver`, `TestAnOverwhelmedNodeKeepsItsWorkAndASickOneBesideItDoesNot`,
 `TestOnlyALargeTailWaitsForAnOverloadToEnd` and `TestAnOverloadedBrokerMakesFewPlansAtOnceAndGoesOnToTheNext`.
 

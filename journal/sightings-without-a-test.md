@@ -1,11 +1,16 @@
 # Open faults and leads that have no test
 
-The [known issues](../docs/reference/known-issues.md) each have a test. These have none yet, so they are not on that list. None is known to be fixed.
+The [known issues](../docs/reference/known-issues.md) each have a test. These have none yet, so they are not on that list. None is known to be fixed. Some promises are [not settled](settling-the-promises.md#not-settled) either.
 
 ## Seen, and not explained
 
 | What | How often |
 |---|---|
+| `live` lacked two acknowledged events, about 2 s after a put-back of the catalog with paused nodes (promise 36) | Once, in `put-back-under-load` on seed 58207 of the outside check |
+| After many restores from files, a partition ended at 285 though 303 had been acknowledged. A partition that changed its slot may be the cause | Once in six random histories, which had 50 restores |
+| A JSON Schema table that was upgraded from level 4 kept Debezium's `Time` and `MicroTime` in one column, with no error, even in new rows. A fresh table splits them | Once, in one try |
+| After that upgrade, old rows with rounded integers got no `_kafka_extra`. The older column has the exact value | Four of 40 histories of schemas |
+| Deleted rows stayed for 396 s in a `compact,delete` table, during repeated restores (promise 100) | Once |
 | After a restore under load, a static member held four partitions for 80 s, read one, and never got 12,045 events (promise 30) | Once, on seed 91427 of the outside check, on a starved machine |
 | A librdkafka group of KIP-848 lacked 1,765 of 6,752 events 90 s after the faults had ended. One of its topics kept being made anew | Once in 21 groups |
 | A librdkafka member got offsets 0 and 1 again after committing 1,822, and went on from there 0.3 s later | Once, in [the work that is set aside](work-set-aside.md). Not in 2,800 resumptions of `8a7b0f77` |
@@ -13,18 +18,15 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 | A band took no write for 45 s while its sequencer was paused. Nothing was acknowledged for 90 s after a restore | Once each, before the present rules of takeover |
 | In an upgrade, a KafkaJS consumer ended in silence, and sends of KafkaJS and Sarama failed | A few times, on starved machines |
 | A healthy, idle cluster had a p99 of 11.9 s. At the peak, one event waited 28 s | Once each |
-| Idempotent Java 1.1 and 2.0 producers got `OUT_OF_ORDER_SEQUENCE_NUMBER` after 40 s without the store | 5 of 8, in one run |
 | Cooperative librdkafka groups whose members had restarted every 2 to 10 s were still behind a minute later. It looks like a chain of session timeouts | 7 of 16 groups. Kafka was not compared |
 | With one of two store nodes paused, a Produce timed out after 8.5 s | About 1 in 350 |
 | A restore past a damaged image, or from a file, skipped and salvaged hundreds of offsets though every segment was there | Three times |
-| After `Order`, `[null, Order]` and `[null, Order, Refund]`, `value` was null in the bare record's rows. After `x.Order`, a union with `y.Order`, and one with both, an old row was in both branches | Once each |
 | Refusing idempotent events of 30 MiB took 48 s, where it had taken 9, and held up another topic for 2.3 s | Once |
 | Of 3,600 searches by time on a slow store, 182 got no answer | Once |
 | With an outside etcd 85% full, `tarn consume -g` failed or timed out | Three of three |
 | After an upgrade, a restore from a file brought a deleted topic back as `tarn_recovered_` | Once |
 | A paused broker beside a slow catalog stopped a healthy zone for 33 s | Once in four |
 | kafka-python's members exited under kills and cuts, once with `KafkaConnectionError`. Kafka was not compared | Three times |
-| A topic that was made again with fewer partitions stalled cooperative kafka-python and Java for five minutes. franz-go read nothing of it. Kafka was not compared | In each try |
 | Spark's `d > 5` differed between `live` and `tables` for a file with only NaN. ClickHouse failed on a nested member named `null` | Once each |
 
 The first two rows fit two bugs of groups that have since been fixed: a static member that restarts between two cooperative rounds, and a topic that is deleted as it is assigned. That they were the causes is not shown.
@@ -40,7 +42,6 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 
 ## Understood
 
-- Lent keys outlive a revocation by 15 minutes.
 - A user who is granted `__consumer_offsets` by name sees all groups' and topics' names, as on Kafka. A client that makes its connections look slow bears on avoiding a broker.
 - A restore from an old file only salvages the unfolded events of newer topics and partitions, and calls compacted offsets lost. With a very short grace period it [might take a claim that was cut](bug-restore-from-an-old-file-loses-the-tail.md).
 - An idle cluster notices lost backups only after five minutes, and `tarn check` does not report them.
@@ -48,7 +49,7 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 - One broker that is cut off from its peers delays everybody by seconds. A damaged entry stops an upgrade inside its pause.
 - Deleted rows stay in SQL for hours in a table of terabytes. Above 85% of the catalog's quota, DeleteRecords is refused.
 - A slow consumer that reconnects for every fetch may never get a partition's backlog.
-- A broker's budgets add up to about 1.5 times its memory, though a mixed load at 512 and 1,024 MiB stayed within it. A member of an outside etcd that has an old disk votes.
+- A broker's budgets add up to about 1.5 times its memory, though a mixed load at 512 and 1,024 MiB stayed within it.
 - In the work that is set aside, a lost zone took about 70 s, a capped link delayed everybody, and by reading an old broker that sleeps through an upgrade and a restore can give a stale end. Today's code may do the same.
 - A broker that was out of the routing for under two seconds [forgets that](bug-a-broker-removes-the-evidence-of-its-absence.md), if all the others also leave before it is back.
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
