@@ -23,13 +23,18 @@ func (w *world) shareOut(b *broker, shares ...[]int32) []membership.Caller {
 
 // shareAmong takes members into their next generation.
 func (w *world) shareAmong(b *broker, members []membership.Caller, shares ...[]int32) []membership.Caller {
+	return w.shareTopic(b, "t", members, shares...)
+}
+
+// shareTopic is shareAmong for members that now subscribe to that topic alone.
+func (w *world) shareTopic(b *broker, name string, members []membership.Caller, shares ...[]int32) []membership.Caller {
 	must(0, b.Renew(w.Context(), "g"))
 	var wg sync.WaitGroup
 	for i := range members {
 		wg.Go(func() {
 			join := joinAs(members[i].MemberID)
 			join.ProtocolType = "consumer"
-			join.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{Topics: []string{"t"}}).AppendTo(nil)
+			join.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{Topics: []string{name}}).AppendTo(nil)
 			joined := b.Join(w.Context(), "g", join)
 			members[i] = membership.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
 		})
@@ -37,7 +42,7 @@ func (w *world) shareAmong(b *broker, members []membership.Caller, shares ...[]i
 	wg.Wait()
 	assignments := map[string][]byte{}
 	for i, m := range members {
-		share := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: "t", Partitions: shares[i]}}}
+		share := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: name, Partitions: shares[i]}}}
 		assignments[m.MemberID] = share.AppendTo(nil)
 	}
 	for _, m := range members {
@@ -420,4 +425,32 @@ func TestARepeatedCommitForATopicThatNobodySubscribesToIsStored(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARepeatForALostPartitionUndoesNothingWhileItsTopicHasNoSubscriber(t *testing.T) {
+	for _, newCoordinator := range []bool{false, true} {
+		simulate(t, func(w *world) {
+			w.createTopic("side")
+			b := w.start(sighted)
+			members := w.shareOut(b, []int32{0}, nil)
+			w.commit(b, members[0], 10)
+			w.shareAmong(b, members, nil, []int32{0})
+			w.commit(b, members[1], 80)
+			w.shareTopic(b, "side", members, nil, nil)
+			w.commit(b, members[0], 10)
+			w.expect(b, 80)
+			if newCoordinator {
+				b.kill()
+				b = w.start(sighted)
+			}
+			w.commit(b, members[0], 10)
+			w.expect(b, 80)
+
+			// Once it has committed something else, that is no repeat.
+			for _, at := range []int64{20, 10} {
+				w.commit(b, members[0], at)
+				w.expect(b, at)
+			}
+		})
+	}
 }

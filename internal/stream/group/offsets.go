@@ -157,15 +157,17 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 			errs[i] = kerr.UnknownTopicOrPartition
 		}
 		if errs[i] != nil {
-			g.noteAuthor(commit.MemberID, groupstore.Partition{Index: p.Index}, o)
+			g.noteAuthor(commit.MemberID, groupstore.Partition{Index: p.Index}, o, false)
 			continue
 		}
 		m := moveOf(g.Offsets, p, o.At)
 		// While partitions move, one may have had another owner who has left again.
 		moving := m == back && g.Roster.Phase != membership.Stable && unheld.Has(p.Topic, p.Index)
 		lost := moving || taken.Has(p.Topic, p.Index)
-		// Between the two rounds of a cooperative rebalance, a partition is nobody's. One of a topic without subscribers never had an owner.
-		mayUndo := taken.Has(p.Topic, p.Index) || m != stays && unheld.Has(p.Topic, p.Index) && subscribed()[o.Topic]
+		// Between the two rounds of a cooperative rebalance, a partition is nobody's. One of a topic without subscribers may never have had an owner.
+		stray := unheld.Has(p.Topic, p.Index)
+		consumed := !stray || subscribed()[o.Topic] || g.wasConsumed(commit.MemberID, p, o)
+		mayUndo := taken.Has(p.Topic, p.Index) || m != stays && stray && consumed
 		if mayUndo && g.noteRepeat(commit.MemberID, p, o) {
 			// It waits for the bucket to have what has taken its place.
 			stored[i].Offset, _ = g.Offsets.Get(p)
@@ -186,7 +188,7 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 			g.noteOutsidersMove(p, m, commit.Connection)
 			continue
 		}
-		g.noteAuthor(commit.MemberID, p, o)
+		g.noteAuthor(commit.MemberID, p, o, consumed)
 		seek = g.noteSeek(now, commit, p, m)
 		g.noteMembersMove(p, m, seek)
 	}

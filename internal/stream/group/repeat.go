@@ -35,6 +35,7 @@ const (
 type author struct {
 	member string
 	membership.Committed
+	consumed bool // the group was reading the topic when the member first committed that
 }
 
 // authors holds who committed for each partition, the latest first. It goes by names, and so outlasts a topic.
@@ -70,8 +71,22 @@ func (a *authors) note(p Partition, latest author, topics *topic.Set) {
 }
 
 // noteAuthor records a member's commit for a name. The topic of p is zero if it was a deleted one.
-func (g *group) noteAuthor(member string, p groupstore.Partition, o Offset) {
-	g.authors.note(o.Partition, author{member, committed(p, o.Offset)}, g.topics)
+func (g *group) noteAuthor(member string, p groupstore.Partition, o Offset, consumed bool) {
+	g.authors.note(o.Partition, author{member, committed(p, o.Offset), consumed}, g.topics)
+}
+
+// wasConsumed reports whether a member repeats its last commit, and the group was reading the topic at that or a later one.
+func (g *group) wasConsumed(member string, p groupstore.Partition, o Offset) bool {
+	named := committed(p, o.Offset)
+	noted := g.Roster.Repeats(member, named)
+	consumed := noted
+	for _, by := range g.authors.of[o.Partition] {
+		consumed = consumed || by.consumed
+		if by.member == member {
+			return consumed && by.Committed == named
+		}
+	}
+	return noted
 }
 
 // noteRepeat reports whether a member's commit for a partition that it has lost was stored before.
