@@ -6,7 +6,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -27,20 +26,6 @@ func excerpt(log []byte) []byte {
 	}
 	cause := log[max(0, sign[0]-causeBytes):min(sign[0]+causeBytes, tail)]
 	return slices.Concat(cause, []byte("\n[...]\n"), log[tail:])
-}
-
-// gistLines is how many failed tests of one job the last lines of the report name.
-const gistLines = 5
-
-var failureLine = regexp.MustCompile(signOfFailure.String() + `.*`)
-
-// gist names the subtests that failed, for a reader who has only the end of the report.
-func gist(log []byte) string {
-	var text strings.Builder
-	for _, line := range failureLine.FindAll(log, gistLines) {
-		fmt.Fprintf(&text, "\n    %s", line)
-	}
-	return text.String()
 }
 
 // verdictLine is what `go test -v` prints for a test, but not for a subtest.

@@ -100,3 +100,24 @@ func TestTheGistOfAFailureNamesItsSubtest(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestTheGistOfAFailureHasTheTestsOwnWords(t *testing.T) {
+	log := "=== RUN   TestA\n    a_test.go:1: never moved\n=== RUN   TestB\n    b_test.go:1: fine\n=== NAME  TestA\n" +
+		strings.Repeat("    a_test.go:2: waiting\n", 100) +
+		"    a_test.go:3: still: 1\n        2\n        3\n        4\n        5\n        6\n        7\n        8\n" +
+		"    cluster.go:9: the end of store-0.log:\n        ready\n--- FAIL: TestA (1.00s)\n--- PASS: TestB (1.00s)\nFAIL\n"
+	want := `
+    --- FAIL: TestA (1.00s)
+        a_test.go:1: never moved
+        a_test.go:2: waiting
+        a_test.go:3: still: 1
+            2
+            3
+            [...]
+            6
+            7
+            8`
+	if got := gist([]byte(log)); got != want {
+		t.Errorf("got %s\nwant %s", got, want)
+	}
+}
