@@ -24,6 +24,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -40,7 +41,12 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 	tier.Slow(t)
 	t.Parallel()
 	c := loadUnderFaults(t, 0, merged, swept)
-	awaitBucket(t, c, func(r check.Report) bool { return r.FileBytes > 0 && r.Bytes <= r.FileBytes*105/100 })
+	awaitBucket(t, c, func(r check.Report) error {
+		if r.FileBytes == 0 {
+			return errors.New("the tables have no files")
+		}
+		return atMost("bytes in the bucket", r.Bytes, r.FileBytes*105/100)
+	})
 	_, err := c.Check()
 	harness.Must(t, err)
 
@@ -62,8 +68,8 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 		}
 		return err
 	})
-	awaitBucket(t, c, func(r check.Report) bool {
-		return len(list(t, c.Store(), snapshot.Root))+len(list(t, c.Store(), lane.Folder)) == 0
+	awaitBucket(t, c, func(check.Report) error {
+		return noneLeft(append(list(t, c.Store(), snapshot.Root), list(t, c.Store(), lane.Folder)...))
 	})
 	for _, prefix := range []string{index.RootPrefix, index.LayoutPrefix, index.ProposalPrefix, lane.BandPrefix, lane.CheckpointPrefix} {
 		if left := keys(t, cat, prefix); len(left) > 0 {
@@ -79,9 +85,10 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 	// What stays is each table's empty snapshot, its starts and their spare, producers' state for a day, and the catalog's backups.
 	const bytesForATable = 16 << 10
 	kinds, store := regexp.MustCompile(`^(tables/[^/]+)/(?:metadata|index)/.*(\.metadata\.json|-list\.avro|-m0\.avro|\.starts|\.starts-spare)$`), c.Store()
-	awaitBucket(t, c, func(r check.Report) bool {
-		seen, checkpoints := map[string]bool{}, 0
-		var rest, backups int64
+	awaitBucket(t, c, func(r check.Report) error {
+		seen := map[string]bool{}
+		var checkpoints, rest, backups int64
+		var others []objstore.Object
 		for _, object := range list(t, store, "") {
 			if strings.HasPrefix(object.Name, backup.Folder) {
 				backups += object.Size
@@ -94,27 +101,15 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 			case strings.HasPrefix(object.Name, lane.Folder):
 				checkpoints++
 			case !strings.HasPrefix(object.Name, cluster.Folder):
-				return false
+				others = append(others, object)
 			}
 		}
-		if r.Files == 0 {
-			t.Logf("backups take %d bytes, and the rest %d", backups, rest)
-		}
-		return r.Files == 0 && checkpoints <= r.Lanes && rest+backups <= int64(r.Topics)*bytesForATable
-	})
-}
-
-// awaitBucket waits until everything is folded, nothing is unnamed, and settled holds.
-func awaitBucket(t *testing.T, c *harness.Cluster, settled func(check.Report) bool) {
-	t.Helper()
-	harness.Eventually(t, func() error {
-		r, err := c.Check("--depth", "names")
-		harness.Must(t, err)
-		if r.TailEvents > 0 || r.UnnamedObjects > 0 || !settled(r) {
-			return errors.New(r.Summary())
-		}
-		t.Logf("the bucket has %d bytes, and the table files %d", r.Bytes, r.FileBytes)
-		return nil
+		return errors.Join(
+			atMost("table files", r.Files, 0),
+			atMost("checkpoints", checkpoints, int64(r.Lanes)),
+			atMost("bytes in the bucket", rest+backups, int64(r.Topics)*bytesForATable),
+			noneLeft(others),
+		)
 	})
 }
 
@@ -138,6 +133,7 @@ func loadUnderFaults(t *testing.T, retention time.Duration, counters ...string) 
 				}
 			}
 		})
+		began := time.Now()
 		for step := 0; ctx.Err() == nil; step++ {
 			if err := harass(ctx, c, step); err != nil {
 				t.Error(err)
@@ -145,7 +141,10 @@ func loadUnderFaults(t *testing.T, retention time.Duration, counters ...string) 
 			for _, node := range c.Info().Role(up.Compactor) {
 				if metrics, err := (admin.Client{HTTP: http.DefaultClient}).Scrape(t.Context(), node.Admin); err == nil {
 					for _, counter := range counters {
-						moved[counter] = moved[counter] || metrics.Sum(counter) > 0
+						if sum := metrics.Sum(counter); sum > 0 {
+							moved[counter] = true
+							t.Logf("after %.0f s, %s of %s is %.0f", time.Since(began).Seconds(), counter, node.Name, sum)
+						}
 					}
 				}
 			}
