@@ -27,3 +27,5 @@ Spills still stay if the tables take longer than that, or if the sequencer resta
 On five cores it saw three merges, on four it saw three and over fifty, and on three cores none, which fails it. A least span of 20 s should give many, but would weaken the documented bound on a file's span, and was not built.
 
 **Tests.** `quiet_test.go` in `internal/stream/sequence` has one for each of the three.
+
+**The fix is undone.** It made `TestEveryKindOfDamagedKeyIsNamedAndMended` fail: after a checkpoint at a band's last entry, no backup had that entry, so a repair could not mend it.

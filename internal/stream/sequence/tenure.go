@@ -87,7 +87,6 @@ func newTenure(running context.Context, b *band, era cluster.Era, stored *lane.B
 	}
 	t.beginLanes(stored)
 	t.noteCheckpoints(&stored.Checkpoints)
-	t.noteTail(stored.Entries)
 	t.announce(opener)
 	return t
 }
@@ -140,8 +139,7 @@ func (t *tenure) advance() {
 	}
 	steps := [...]func(*tenure){
 		(*tenure).considerHandover, (*tenure).dismissStale, (*tenure).cutIfHeldUp, (*tenure).claimWaiting,
-		(*tenure).storeLateClaims, (*tenure).sendReady, (*tenure).reportStalls,
-		(*tenure).watchSpills, (*tenure).maintain, (*tenure).reviewLanes, (*tenure).shedLanes,
+		(*tenure).storeLateClaims, (*tenure).sendReady, (*tenure).reportStalls, (*tenure).maintain, (*tenure).reviewLanes, (*tenure).shedLanes,
 	}
 	for _, step := range steps {
 		if t.lasts() {
@@ -152,7 +150,7 @@ func (t *tenure) advance() {
 
 // isSpent reports whether the tenure is of no more use.
 func (t *tenure) isSpent() bool {
-	if time.Since(t.lastOffer) > idleTenureLife && !t.checkpointing && !t.awaitsTables() {
+	if time.Since(t.lastOffer) > idleTenureLife && !t.checkpointing {
 		return true
 	}
 	era, _ := t.s.cfg.Cluster.CurrentEra()
