@@ -28,4 +28,4 @@ On five cores it saw three merges, on four it saw three and over fifty, and on t
 
 **Tests.** `quiet_test.go` in `internal/stream/sequence` has one for each of the three.
 
-**The fix is undone.** It made `TestEveryKindOfDamagedKeyIsNamedAndMended` fail: after a checkpoint at a band's last entry, no backup had that entry, so a repair could not mend it.
+**What the fix broke.** `TestEveryKindOfDamagedKeyIsNamedAndMended` failed. A band's newest entry stays in the catalog, but once a checkpoint covered it no backup had it whole, so a repair could not mend it. Backups now keep that one entry whole.

@@ -79,6 +79,8 @@ func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.
 			return nil // a backup is better without an entry that every table has than not taken
 		case err != nil:
 			return err
+		case position == o.newest && position <= o.checkpoint:
+			// No checkpoint trims the newest entry from the catalog, so a repair may need it whole.
 		case o.whole && position > o.checkpoint && o.isShort():
 		case o.whole && position > o.checkpoint && room > 0:
 			room -= len(item.Value)

@@ -67,6 +67,14 @@ type BandEntry struct {
 	filled [BandLanes]SlotSet
 }
 
+// PartBytes returns the size of the lanes' parts, which are nearly all of an encoded entry.
+func (e *BandEntry) PartBytes() (size int) {
+	for _, part := range e.parts {
+		size += len(part)
+	}
+	return size
+}
+
 // Opener returns the entry after previous that makes a broker the band's sequencer.
 // previous is nil if the band has no entry.
 func (b Band) Opener(previous *BandEntry, broker int32, nowMs int64) *BandEntry {

@@ -24,11 +24,7 @@ const (
 	minCheckpointBytes = 160 << 10
 	maxCheckpointBytes = 512 << 10
 
-	// A band that has been quiet for quietAfter is checkpointed from quietEntries on.
-	// It may never get to its period, and backups hold all entries since a checkpoint whole.
-	quietAfter   = 15 * time.Second
-	quietEntries = lane.QuietEntries
-	// While a table is behind each checkpoint adds a spill, so those may use only this part of MaxBacklog.
+	// While a table is behind each checkpoint adds a spill, so those of a quiet band may use only this part of MaxBacklog.
 	quietBacklogPart = 32
 
 	// Beyond that part, spills must last: MaxBacklog is to be some hours, however fast entries come. So a
@@ -58,6 +54,9 @@ type checkpointer struct {
 	stateBytes     int
 	spills         int // the most that a lane has
 	entryBytes     int // a moving average
+	tailBytes      int // about those of the entries after checkpointed
+
+	spillWatch
 }
 
 // A draft is a checkpoint in the making. Its images are of the tentative state, which is the only
@@ -66,6 +65,8 @@ type draft struct {
 	base     *lane.BandLog
 	lanes    [lane.BandLanes]lane.Staged
 	position lane.Position // zero while there are no images
+
+	tailBytes int // the checkpointer's, when position was committed
 }
 
 // noteCheckpoints takes in the lanes' stored checkpoints.
@@ -75,6 +76,7 @@ func (t *tenure) noteCheckpoints(checkpoints *[lane.BandLanes]*lane.Checkpoint) 
 	t.spills = 0
 	for i, c := range checkpoints {
 		t.lanes[i].adopt(c)
+		t.lanes[i].noteSpills(c.Spills)
 		t.checkpointed = max(t.checkpointed, c.Position)
 		t.checkpointedMs = max(t.checkpointedMs, c.TimeMs)
 		t.stateBytes += int(c.Hot.Range.Length)
@@ -94,6 +96,7 @@ func (l *laneState) adopt(c *lane.Checkpoint) {
 }
 
 func (t *tenure) noteEntry(bytes int) {
+	t.tailBytes += bytes
 	if t.entryBytes == 0 {
 		t.entryBytes = bytes
 	}
@@ -102,12 +105,10 @@ func (t *tenure) noteEntry(bytes int) {
 
 // checkpointDue is early by up to a quarter of the period, so that bands which began together do not stay together.
 func (t *tenure) checkpointDue() bool {
-	entries := int(t.committed.Position - min(t.checkpointed, t.committed.Position))
-	quiet := time.Since(t.lastOffer) >= quietAfter && entries >= quietEntries && t.spills < t.s.cfg.MaxBacklog/quietBacklogPart
-	if t.remake || quiet {
+	if t.remake || t.isQuiet() && (t.hasLongTail() || t.hasSpentSpills()) {
 		return true
 	}
-	written := 0
+	entries, written := t.tailEntries(), 0
 	for i := range t.lanes {
 		if t.lanes[i].lastFilled > t.checkpointed {
 			written++
@@ -122,6 +123,10 @@ func (t *tenure) checkpointDue() bool {
 	// Many small entries must not have a large state written again and again.
 	period := min(bytes/entryBytes, max(t.s.cfg.CheckpointEntries, (t.stateBytes/4-minCheckpointBytes)/entryBytes))
 	return entries > 0 && entries >= period-period*t.earliness/256
+}
+
+func (t *tenure) tailEntries() int {
+	return int(t.committed.Position - min(t.checkpointed, t.committed.Position))
 }
 
 // sparesBacklog reports whether a table is far behind, and it is too soon for another spill.
@@ -153,11 +158,14 @@ func (t *tenure) maintain() {
 	}
 	t.draft = nil
 	t.staging = true
+	d.tailBytes = t.tailBytes
 	t.spawn(func(ctx context.Context) func() {
 		next, err := t.s.commitCheckpoint(ctx, t.b.id, d)
 		return func() {
 			if err == nil {
 				t.checkpointed = d.position
+				t.tailBytes -= d.tailBytes
+				t.shedAt = t.foldedAt
 				t.noteCheckpoints(&next)
 			}
 			t.endCheckpoint(err)

@@ -63,7 +63,7 @@ func (t *tenure) considerHandover() {
 		t.hintedSince = time.Now()
 	}
 	tooSoon := time.Since(t.hintedSince) < handoverAfter || time.Since(t.began) < minTenure
-	if tooSoon && !t.s.draining.Load() {
+	if (tooSoon || t.staysToTidy()) && !t.s.draining.Load() {
 		return
 	}
 	if t.resigning.IsZero() {

@@ -42,6 +42,7 @@ type laneState struct {
 
 	behind lane.SlotSet // refused until their tables catch up
 	writes [lane.Slots]slotWrites
+	newest [lane.Slots]lane.Position // the last entry with records for each slot, unless its table is known to have that
 
 	lastFilled, checkpointed lane.Position
 	reviewDue, reviewing     bool
@@ -198,6 +199,7 @@ func (t *tenure) noteCommitted(e *lane.BandEntry, revision catalog.Revision) {
 func (l *laneState) noteCommitted(e *lane.BandEntry, revision catalog.Revision) {
 	if filled := e.Filled(l.id); filled != 0 {
 		l.lastFilled = e.Position
+		l.noteNewest(filled, e.Position)
 		l.noteWrites(filled, writerOf(e.Segment), revision)
 	}
 }

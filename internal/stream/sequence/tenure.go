@@ -87,6 +87,7 @@ func newTenure(running context.Context, b *band, era cluster.Era, stored *lane.B
 	}
 	t.beginLanes(stored)
 	t.noteCheckpoints(&stored.Checkpoints)
+	t.noteTail(stored.Entries)
 	t.announce(opener)
 	return t
 }
@@ -139,7 +140,8 @@ func (t *tenure) advance() {
 	}
 	steps := [...]func(*tenure){
 		(*tenure).considerHandover, (*tenure).dismissStale, (*tenure).cutIfHeldUp, (*tenure).claimWaiting,
-		(*tenure).storeLateClaims, (*tenure).sendReady, (*tenure).reportStalls, (*tenure).maintain, (*tenure).reviewLanes, (*tenure).shedLanes,
+		(*tenure).storeLateClaims, (*tenure).sendReady, (*tenure).reportStalls,
+		(*tenure).watchSpills, (*tenure).maintain, (*tenure).reviewLanes, (*tenure).shedLanes,
 	}
 	for _, step := range steps {
 		if t.lasts() {
@@ -150,7 +152,7 @@ func (t *tenure) advance() {
 
 // isSpent reports whether the tenure is of no more use.
 func (t *tenure) isSpent() bool {
-	if time.Since(t.lastOffer) > idleTenureLife && !t.checkpointing {
+	if time.Since(t.lastOffer) > idleTenureLife && !t.checkpointing && !t.awaitsTables() {
 		return true
 	}
 	era, _ := t.s.cfg.Cluster.CurrentEra()
