@@ -45,6 +45,17 @@ func TestOtherServersAnswerAsTheStandInDoes(t *testing.T) {
 				}
 			}
 
+			// A restore's fence rests on these.
+			harness.Must(t, objstore.CheckCreate(ctx, store))
+			for range 2 {
+				harness.Must(t, errors.Join(objstore.Create(ctx, store, "once", []byte("a")), objstore.Create(ctx, store, "fence", nil)))
+			}
+			for name, other := range map[string][]byte{"once": nil, "fence": []byte("a")} {
+				if err := objstore.Create(ctx, store, name, other); !errors.Is(err, objstore.ErrExists) {
+					t.Errorf("creating %s with other bytes: %v", name, err)
+				}
+			}
+
 			// More than one page, and more than one bulk delete.
 			var names []string
 			var puts errgroup.Group
@@ -64,6 +75,14 @@ func TestOtherServersAnswerAsTheStandInDoes(t *testing.T) {
 			}
 			if got := list(); !slices.Equal(got, names) {
 				t.Errorf("listed %d of %d", len(got), len(names))
+			}
+			var later []string
+			for object, err := range objstore.ListAfter(ctx, store, "many/", names[9]) {
+				harness.Must(t, err)
+				later = append(later, object.Name)
+			}
+			if !slices.Equal(later, names[10:]) {
+				t.Errorf("listed %d after the tenth of %d", len(later), len(names))
 			}
 			harness.Must(t, store.Delete(ctx, append(names, "absent")...))
 			if left := list(); len(left) > 0 {

@@ -60,7 +60,7 @@ func TestMissingFeaturesAreRefusedAndHarmNothing(t *testing.T) {
 	want(t, signed(url, "PUT", "a", "kept"), 200, "")
 	want(t, signed(url, "PUT", "a?tagging=", "<Tagging/>"), 501, "NotImplemented")
 	want(t, signed(url, "PUT", "a", "", "X-Amz-Copy-Source", "tarn/b"), 501, "NotImplemented")
-	want(t, signed(url, "PUT", "a", "new", "If-None-Match", "*"), 501, "NotImplemented")
+	want(t, signed(url, "PUT", "a", "new", "If-None-Match", `"tag"`), 501, "NotImplemented")
 	want(t, signed(url, "DELETE", "a?uploadId=1", ""), 501, "NotImplemented")
 	want(t, signed(url, "PUT", strings.Repeat("k", 1025), ""), 400, "KeyTooLongError")
 	if got := want(t, signed(url, "GET", "a", ""), 200, ""); got.body != "kept" {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -64,13 +65,51 @@ type disk struct {
 
 	mu    sync.Mutex
 	index btree.Map[string, object]
+
+	creations map[*creation]struct{} // guarded by mu
+}
+
+// A creation is a conditional PUT that is under way.
+type creation struct {
+	key       string
+	overtaken bool // the key's object was deleted meanwhile; guarded by disk.mu
+}
+
+func (d *disk) beginCreation(key string) *creation {
+	c := &creation{key: key}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.creations[c] = struct{}{}
+	return c
+}
+
+func (d *disk) endCreation(c *creation) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.creations, c)
+}
+
+// refusalOf returns why c may not be published, or nil. The caller holds the key's lock.
+func (d *disk) refusalOf(c *creation) error {
+	if c == nil {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, exists := d.index.Get(c.key); exists {
+		return errExists
+	}
+	if c.overtaken {
+		return errConflict
+	}
+	return nil
 }
 
 func openDisk(dir string, id Identity, capacity int64, log *slog.Logger) (_ *disk, err error) {
 	if err := checkIdentity(dir, id); err != nil {
 		return nil, err
 	}
-	d := &disk{dir: dir, capacity: capacity, sync: syncPath, witness: newWitness(dir, id)}
+	d := &disk{dir: dir, capacity: capacity, sync: syncPath, witness: newWitness(dir, id), creations: map[*creation]struct{}{}}
 	if d.lock, err = os.Open(filepath.Join(dir, identityFile)); err != nil {
 		return nil, err
 	}
@@ -176,8 +215,8 @@ func (d *disk) receive(key string, write func(*os.File) (checksum uint32, size i
 	return f.Name(), o, nil
 }
 
-// publish durably turns a received file into an object.
-func (d *disk) publish(draft string, o object) error {
+// publish durably turns a received file into an object. c is nil unless the PUT is conditional.
+func (d *disk) publish(draft string, o object, c *creation) error {
 	root, path := d.shard(o.Key), d.path(o.Key)
 	if folder := filepath.Dir(path); folder != root {
 		if err := os.MkdirAll(folder, 0o755); err != nil {
@@ -185,8 +224,12 @@ func (d *disk) publish(draft string, o object) error {
 		}
 	}
 	unlock := d.lockKey(o.Key)
-	err := os.Rename(draft, path)
-	if err == nil {
+	refusal := d.refusalOf(c)
+	var err error
+	if refusal == nil {
+		err = os.Rename(draft, path)
+	}
+	if refusal == nil && err == nil {
 		d.mu.Lock()
 		old, _ := d.index.Set(o.Key, o)
 		d.mu.Unlock()
@@ -197,6 +240,7 @@ func (d *disk) publish(draft string, o object) error {
 		return err
 	}
 
+	// A refusal waits too: the object in the way may be the client's own, which it will then count as durable.
 	number, err := d.witness.tally(root)
 	for err == nil && path != root {
 		path = filepath.Dir(path)
@@ -205,7 +249,7 @@ func (d *disk) publish(draft string, o object) error {
 	if err == nil {
 		d.witness.confirm(number)
 	}
-	return err
+	return cmp.Or(err, refusal)
 }
 
 func (d *disk) open(key string) (*os.File, object, error) {
@@ -233,7 +277,10 @@ func (d *disk) remove(keys []string) error {
 		}
 		if err == nil {
 			d.mu.Lock()
-			old, _ := d.index.Delete(key)
+			old, existed := d.index.Delete(key)
+			for c := range d.creations {
+				c.overtaken = c.overtaken || existed && c.key == key
+			}
 			d.mu.Unlock()
 			d.stored.Add(-old.Size)
 		}

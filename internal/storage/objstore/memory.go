@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
 )
 
 // ErrRange means that the object exists but does not hold the range asked for.
@@ -48,6 +50,9 @@ func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if old, exists := m.objects[name]; exists && IsCreate(ctx) && !bytes.Equal(old, data) {
+		return fmt.Errorf("put %s: %w", name, ErrExists)
+	}
 	m.objects[name] = data
 	noteDate(ctx, m.now())
 	return nil
@@ -81,8 +86,9 @@ func (m *Memory) List(ctx context.Context, prefix string) iter.Seq2[Object, erro
 			yield(Object{}, fmt.Errorf("list %s: %w", prefix, err))
 			return
 		}
+		after := aws.ToString(startAfter(ctx))
 		for _, o := range m.Objects(prefix) {
-			if !yield(o, nil) {
+			if o.Name > after && !yield(o, nil) {
 				return
 			}
 		}

@@ -94,7 +94,7 @@ func (m *metrics) called(op Op, took time.Duration, err error) {
 		return
 	}
 	m.seconds.WithLabelValues(string(op)).Observe(took.Seconds())
-	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrRange) {
+	if !isAnswer(err) && !errors.Is(err, ErrRange) {
 		m.failures.WithLabelValues(string(op)).Inc()
 	}
 }

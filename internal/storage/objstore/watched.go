@@ -149,7 +149,9 @@ func (w *Watched) begin(y *way) {
 	}
 }
 
-func isAnswer(err error) bool { return err == nil || errors.Is(err, ErrNotFound) }
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists)
+}
 
 func (y *way) end(err error) {
 	y.note(err)
