@@ -13,6 +13,7 @@ spec:
       labels: {app.kubernetes.io/name: tarn, app.kubernetes.io/component: broker}
     spec:
       serviceAccountName: tarn
+      terminationGracePeriodSeconds: 150 # a stopping broker first lets a KafkaJS rewind finish
       enableServiceLinks: false # they could pass for Tarn's own variables
       securityContext:
         runAsNonRoot: true

@@ -128,8 +128,8 @@ func TestNoGroupIsLeftOutOfAListingThatSpansAHandover(t *testing.T) {
 					}
 				}
 				leave(t, w, senior)
-				if listed := w.countGroups(t, senior.name); listed != listedGroups {
-					t.Errorf("the broker that leaves lists %d groups of %d", listed, listedGroups)
+				if listed, err := w.listPersistently(t, senior.name, nil); listed != listedGroups && err == nil {
+					t.Errorf("the broker that leaves lists %d groups of %d, with no error", listed, listedGroups)
 				}
 				if listed := w.countGroups(t, others...); listed != listedGroups {
 					t.Errorf("the others list %d groups of %d", listed, listedGroups)

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"net"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -132,7 +132,7 @@ func TestADrainedCoordinatorLetsKafkaJSFinishItsRewind(t *testing.T) {
 	})
 }
 
-// With a wait for the bucket in each, so many seeks would take minutes.
+// Each seek takes a PUT, so the stop waits for over a minute.
 func TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		s := w.beginRewind(t)
@@ -145,7 +145,7 @@ func TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop(t *testing.T) {
 		}
 
 		must(askOver[*kmsg.LeaveGroupResponse](s.conn, &kmsg.LeaveGroupRequest{Version: 2, Group: "g", MemberID: s.joined.MemberID}))
-		if got := w.restorableOffsets(t.Context()); !slices.Equal(got, []int64{s.at}) {
+		if got := w.restoredOffsets(t); !maps.Equal(got, map[int32]int64{0: s.at}) {
 			t.Errorf("once it has left, a restore would give the group %v, and not %d", got, s.at)
 		}
 	})
@@ -254,9 +254,9 @@ func TestAHeartbeatThatWaitedBehindALateSeekDoesNotEndKafkaJSsRewind(t *testing.
 	})
 }
 
-// KafkaJS drops a seek whose commit times out. The store goes away in the middle of its rewind.
-func TestKafkaJSsSeekIsAnsweredWithinAShortTimeoutThoughTheStoreIsAway(t *testing.T) {
-	const requestTimeout = 10 * time.Second
+// The store goes away in the middle of a rewind, for half of KafkaJS's default requestTimeout.
+func TestKafkaJSsSeekWaitsThroughAnOutageOfTheStore(t *testing.T) {
+	const requestTimeout = 30 * time.Second
 	script(t, calm, func(t *testing.T, w *world) {
 		s := w.beginRewind(t)
 		defer s.conn.Close()
@@ -270,6 +270,31 @@ func TestKafkaJSsSeekIsAnsweredWithinAShortTimeoutThoughTheStoreIsAway(t *testin
 		if took := time.Since(began); took > requestTimeout {
 			t.Errorf("it was answered after %v", took)
 		}
+		if got := w.restoredOffsets(t)[0]; got != s.at {
+			t.Errorf("a restore would give the group %d, and not %d", got, s.at)
+		}
+		if err := s.seek(); err != nil {
+			t.Errorf("the rest of its rewind: %v", err)
+		}
+	})
+}
+
+// KafkaJS's setOffsets describes the group first, and does report that request's failure.
+func TestARewindThatBeginsInAnOutageOfTheStoreFailsBeforeItsFirstSeek(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		s := w.beginRewind(t)
+		defer s.conn.Close()
+		describe := func() error {
+			reply := must(askOver[*kmsg.DescribeGroupsResponse](s.conn, &kmsg.DescribeGroupsRequest{Version: 2, Groups: []string{"g"}}))
+			return kerr.ErrorForCode(reply.Groups[0].ErrorCode)
+		}
+		must(0, describe())
+		w.setStoreFaults(objstore.Faults{FailBefore: 1})
+		defer w.setStoreFaults(calmStore)
+		time.Sleep(6 * time.Second) // until the lease is over
+		if err := describe(); !errors.Is(err, kerr.CoordinatorLoadInProgress) {
+			t.Errorf("DescribeGroups got %v", err)
+		}
 	})
 }
 
@@ -281,7 +306,10 @@ func (w *world) restoredOffsets(t *testing.T) map[int32]int64 {
 		must(copied.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
 	}
 	endless := func(groupstore.Partition) (int64, bool) { return math.MaxInt64, true }
-	must(groupstore.Carry(ctx, copied, restored, must(topic.NewSet(image.In(topic.Keys))), "g", nil, 0, endless))
+	era := cluster.DecodeEra(image.Cluster.Epoch, image.In(cluster.Keys))
+	noted, _, err := groupstore.ReadNotes(ctx, w.store, era, image.In(groupstore.HeadKeys))
+	must(0, err)
+	must(groupstore.Carry(ctx, copied, restored, must(topic.NewSet(image.In(topic.Keys))), "g", noted["g"], 0, endless))
 
 	offsets := map[int32]int64{}
 	for p, offset := range must(groupstore.Read(ctx, restored, "g")).Offsets.All() {

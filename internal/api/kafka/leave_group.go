@@ -15,9 +15,6 @@ func (s *Server) leaveGroup(ctx context.Context, who *caller, req *kmsg.LeaveGro
 	if err := who.onGroup(access.Read, req.Group); err != nil {
 		return &kmsg.LeaveGroupResponse{ErrorCode: groupCode(err)}
 	}
-	// The member leaves even if this fails, or it would keep its partitions for a whole session.
-	// Each seek has been confirmed already, so a restore would make it skip nothing.
-	_ = who.groups.confirmSeeks(ctx, s.cfg.Groups)
 	if req.Version < 3 {
 		each, err := s.cfg.Groups.Leave(ctx, req.Group, []membership.Caller{{MemberID: req.MemberID}})
 		return &kmsg.LeaveGroupResponse{ErrorCode: outcome(err, each, 0)}

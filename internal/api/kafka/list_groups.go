@@ -20,8 +20,10 @@ func (s *Server) listGroups(ctx context.Context, who *caller, req *kmsg.ListGrou
 	}
 	groups, err := s.cfg.Groups.List(ctx)
 	// Nobody knows whether this client has had them from the successor too, so either answer could be wrong.
-	if len(groups) > 0 && s.cfg.Router.HandingOver() && who.groups.client.Profile().KeepsRepeatedGroups {
-		groups, err = nil, kerr.CoordinatorLoadInProgress
+	// So could the answer to a retry, which would be "none". This is the one code that no client retries.
+	if len(groups) > 0 && s.cfg.Router.HandingOver() {
+		groups = nil
+		err = kerr.UnknownServerError
 	}
 	resp := &kmsg.ListGroupsResponse{ErrorCode: groupCode(err)}
 	for _, name := range slices.Sorted(maps.Keys(groups)) {

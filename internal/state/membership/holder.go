@@ -33,15 +33,6 @@ func (r *Roster) Strays(memberID string, topics *topic.Set, p Partitions) (unhel
 	return unheld, unheld.without(free)
 }
 
-// ErrLost returns the refusal of a commit for a partition that its member has lost.
-// Clients expect these after a rebalance, and neither makes one drop its other partitions.
-func (r *Roster) ErrLost() error {
-	if r.Incremental {
-		return kerr.StaleMemberEpoch
-	}
-	return kerr.RebalanceInProgress
-}
-
 // notHeld returns those of p that are not known to be s's.
 func (r *Roster) notHeld(s *seat, topics *topic.Set, p Partitions) Partitions {
 	if r.Incremental {

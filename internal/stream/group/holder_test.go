@@ -52,31 +52,6 @@ func (w *world) shareTopic(b *broker, name string, members []membership.Caller, 
 	return members
 }
 
-func TestAMemberCannotCommitForAnothersPartition(t *testing.T) {
-	simulate(t, func(w *world) {
-		b := w.start(sighted)
-		b.onlyIfHeld = true
-		members := w.shareOut(b, []int32{1, 2}, []int32{0, 2})
-		late, owner := members[0], members[1]
-		w.commit(b, owner, 80)
-
-		// The others are its own, a shared one, and one that is between two owners.
-		var offsets []Offset
-		for index := range int32(4) {
-			offsets = append(offsets, Offset{Partition{"t", index}, groupstore.Offset{At: 10}})
-		}
-		for i, want := range []error{kerr.RebalanceInProgress, nil, nil, nil} {
-			w.expectOutcome(must(b.Commit(w.Context(), "g", b.connect(), late, offsets[i:i+1]))[0], want)
-		}
-		offsets[0].At = 80
-		w.expectOutcome(errors.Join(must(b.Commit(w.Context(), "g", b.connect(), late, offsets))...), nil)
-		w.expectOutcome(w.try(b, late, 90), kerr.RebalanceInProgress)
-		must(b.Leave(w.Context(), "g", []membership.Caller{owner}))
-		w.expectOutcome(w.try(b, late, 10), kerr.RebalanceInProgress)
-		w.expect(b, 80)
-	})
-}
-
 func TestAMemberThatARefusalWouldStopCannotCommitForAnothersPartition(t *testing.T) {
 	var verdict error
 	simulate(t, func(w *world) {
@@ -89,46 +64,6 @@ func TestAMemberThatARefusalWouldStopCannotCommitForAnothersPartition(t *testing
 		}
 	})
 	knownbug.Shows(t, verdict)
-}
-
-func TestAMemberOfAnIncrementalGroupCommitsForAPartitionUntilAnotherHasIt(t *testing.T) {
-	simulate(t, func(w *world) {
-		b := w.start(sighted)
-		b.onlyIfHeld = true
-		conn := b.connect()
-		callers, held := map[string]membership.Caller{}, map[string]membership.Partitions{}
-		beat := func(id string) {
-			req := membership.HeartbeatRequest{Caller: callers[id], RebalanceTimeout: -1, Owned: held[id], Retell: true}
-			if req.MemberID == "" {
-				req = membership.HeartbeatRequest{Caller: membership.Caller{MemberID: id}, RebalanceTimeout: time.Minute, Topics: []string{"t"}, Owned: membership.Partitions{}}
-			}
-			resp := must(b.ConsumerHeartbeat(w.Context(), "g", conn, req))
-			callers[id], held[id] = membership.Caller{MemberID: id, Generation: resp.Epoch}, resp.Assigned
-			time.Sleep(2 * time.Second)
-		}
-		var next groupstore.Offset // a repeat would be confirmed
-		refusals := func() (n int) {
-			next.At++
-			for index := range int32(4) {
-				if err := must(b.Commit(w.Context(), "g", conn, callers["a"], []Offset{{Partition{"t", index}, next}}))[0]; err != nil {
-					w.expectOutcome(err, kerr.StaleMemberEpoch)
-					n++
-				}
-			}
-			return n
-		}
-		for _, id := range []string{"a", "a", "b", "b", "a"} {
-			beat(id)
-		}
-		if n := refusals(); n != 0 {
-			w.Fatalf("%d commits were refused before the member had let go", n)
-		}
-		beat("a")
-		beat("b")
-		if n := refusals(); n != 2 {
-			w.Fatalf("%d commits were refused, after two partitions had moved", n)
-		}
-	})
 }
 
 func (w *world) remake(name string) {
@@ -302,7 +237,6 @@ func TestAStaticMemberThatRestartsBetweenTwoCooperativeRoundsBeginsTheSecond(t *
 func TestAStandbyThatCommitsAllThatItHasReadIsNotRefused(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
-		b.onlyIfHeld = true
 		members := w.shareOut(b, nil, []int32{0})
 		standby, owner := members[0], members[1]
 		w.commit(b, owner, 80)
@@ -315,35 +249,31 @@ func TestAStandbyThatCommitsAllThatItHasReadIsNotRefused(t *testing.T) {
 }
 
 func TestARepeatedCommitForALostPartitionIsConfirmedAndUndoesNothing(t *testing.T) {
-	for _, onlyIfHeld := range []bool{false, true} {
-		simulate(t, func(w *world) {
-			b := w.start(sighted)
-			b.onlyIfHeld = onlyIfHeld
-			members := w.shareOut(b, []int32{0}, nil)
-			w.commit(b, members[0], 10)
-			w.shareAmong(b, members, nil, []int32{0})
-			w.commit(b, members[1], 80)
-			w.expectOutcome(w.try(b, members[0], 10), nil)
-			w.expect(b, 80)
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		members := w.shareOut(b, []int32{0}, nil)
+		w.commit(b, members[0], 10)
+		w.shareAmong(b, members, nil, []int32{0})
+		w.commit(b, members[1], 80)
+		w.expectOutcome(w.try(b, members[0], 10), nil)
+		w.expect(b, 80)
 
-			// Between two cooperative rounds it is nobody's.
-			w.shareAmong(b, members, nil, nil)
-			w.expectOutcome(w.try(b, members[0], 10), nil)
-			w.expect(b, 80)
+		// Between two cooperative rounds it is nobody's.
+		w.shareAmong(b, members, nil, nil)
+		w.expectOutcome(w.try(b, members[0], 10), nil)
+		w.expect(b, 80)
 
-			w.shareAmong(b, members, nil, []int32{0})
-			b.kill()
-			b = w.start(sighted)
-			b.onlyIfHeld = onlyIfHeld
-			w.commit(b, members[0], 10)
-			w.expect(b, 80)
+		w.shareAmong(b, members, nil, []int32{0})
+		b.kill()
+		b = w.start(sighted)
+		w.commit(b, members[0], 10)
+		w.expect(b, 80)
 
-			// With the partition back, it is a rewind.
-			w.shareAmong(b, members, []int32{0}, nil)
-			w.commit(b, members[0], 10)
-			w.expect(b, 10)
-		})
-	}
+		// With the partition back, it is a rewind.
+		w.shareAmong(b, members, []int32{0}, nil)
+		w.commit(b, members[0], 10)
+		w.expect(b, 10)
+	})
 }
 
 func TestAnIncrementalMemberThatHasLetGoCommitsNoOldOffsetForANamesake(t *testing.T) {
@@ -394,23 +324,20 @@ func TestAnApplicationCommitsNoOldOffsetForANamesakeThatIsAsLong(t *testing.T) {
 
 // It had read further than it had committed when it lost the partition.
 func TestAStandbyWithAnOffsetThatItNeverCommittedIsNotRefusedForGood(t *testing.T) {
-	var verdict error
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
-		b.onlyIfHeld = true
 		members := w.shareOut(b, []int32{0}, nil)
 		w.commit(b, members[0], 10)
 		w.shareAmong(b, members, nil, []int32{0})
 		w.commit(b, members[1], 80)
-		for range 3 {
-			verdict = w.try(b, members[0], 12)
-		}
-		if verdict != nil {
-			w.expectOutcome(verdict, kerr.RebalanceInProgress)
-		}
-		w.expect(b, 80)
+		w.expectOutcome(w.try(b, members[0], 12), nil)
+		w.expect(b, 12)
+
+		// From now on that is a repeat.
+		w.commit(b, members[1], 90)
+		w.expectOutcome(w.try(b, members[0], 12), nil)
+		w.expect(b, 90)
 	})
-	knownbug.Shows(t, verdict)
 }
 
 func TestARepeatedCommitForATopicThatNobodySubscribesToIsStored(t *testing.T) {

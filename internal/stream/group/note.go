@@ -2,8 +2,6 @@ package group
 
 // A routine commit is confirmed once the bucket has a note of it, which this broker stores itself, or
 // once the transcript happens to have it. It never asks for an image, since all brokers share those.
-//
-// Only a seek may go without, if its client would otherwise drop the rest of its run: see seek.go.
 
 import (
 	"context"
@@ -17,14 +15,12 @@ import (
 // transcriptPoll is how often a commit whose note is late looks whether it still needs that.
 const transcriptPoll = 100 * time.Millisecond
 
-// notePatience is how long a seek waits for its note. A run is taken to be over after twice as long.
-const notePatience = SeekGap
-
 // noting is what a group in memory knows of the commits that need a note.
 type noting struct {
 	committed map[groupstore.Partition]bool // by the current batch
 	changes   bool                          // the current batch changes an offset
 	changed   catalog.Revision              // of the last batch that did
+	last      pendingNote
 }
 
 // A pendingNote is what a stored commit still waits for. The zero one is for a commit that needs none.
@@ -58,21 +54,22 @@ func (g *group) writeNote(era cluster.Era) pendingNote {
 	if len(committed) == 0 || g.c.notes == nil || g.durability.pending || g.c.inBucket(g.name, n.changed) {
 		return pendingNote{}
 	}
-	return pendingNote{stored: g.c.notes.Add(g.Note(era, committed)), revision: n.changed}
+	n.last = pendingNote{stored: g.c.notes.Add(g.Note(era, committed)), revision: n.changed}
+	return n.last
 }
 
 // isNoted never blocks.
-func (c *Coordinator) isNoted(r Receipt) bool {
+func (c *Coordinator) isNoted(name string, note pendingNote) bool {
 	select {
-	case <-r.note.stored:
+	case <-note.stored:
 		return true
 	default:
-		return r.LostPatience() || c.inBucket(r.group, r.note.revision)
+		return c.inBucket(name, note.revision)
 	}
 }
 
 func (c *Coordinator) awaitNote(ctx context.Context, r Receipt) error {
-	for !c.isNoted(r) {
+	for !c.isNoted(r.group, r.note) {
 		select {
 		case <-r.note.stored:
 		case <-time.After(transcriptPoll):

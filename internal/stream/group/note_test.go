@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // commitWithoutTheBucket returns the outcome of a member's commit in one partition, made while the bucket takes nothing.
@@ -78,9 +77,9 @@ func TestASeekWaitsForItsNoteWhileTheStoreIsWell(t *testing.T) {
 }
 
 func TestEverySeekThatKafkaJSHasConfirmedIsInTheBucket(t *testing.T) {
-	var verdict error
-	if commitWithoutTheBucket(t, seekOfKafkaJS, 2, 100, 10) == nil {
-		verdict = errors.New("a seek is confirmed that only the catalog has")
+	for name, had := range map[string]int64{"a rewind": 100, "a seek forward": 5, "a first commit": -1} {
+		if got := commitWithoutTheBucket(t, seekOfKafkaJS, 2, had, 10); !errors.Is(got, ErrNotDurable) {
+			t.Errorf("%s that only the catalog has ended with %v", name, got)
+		}
 	}
-	knownbug.Shows(t, verdict)
 }

@@ -1,15 +1,12 @@
 package group
 
-// Runs of seeks. See journal/group-commits-and-the-bucket.md.
+// Runs of seeks. See journal/seeks-always-wait.md.
 //
 // Some clients move a group by committing one partition after another, each once the last is confirmed.
 // They drop the rest at the first failure, and may still report success. So such a run must be quick,
 // and must not be cut short by a planned change of coordinator.
 //
-// It cannot always wait for the bucket in each partition, and a rewind that a restore lost would skip events.
-// So the run's second rewind marks the topic in the group's head, and waits for that. While the mark
-// stands, a restore starts all partitions of the topic at their log start, and further rewinds can do without their notes.
-// The mark goes with the end of the run, and a member that leaves waits until the bucket has the offsets themselves.
+// Each seek waits for the bucket, but only for its note, which takes a third of the time of an image.
 
 import (
 	"context"
@@ -20,20 +17,19 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
-	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 const (
 	// SeekGap is how soon a client follows the answer to one seek with the next, at the latest.
 	SeekGap = time.Second
 	// SeekLimit is how long a run of seeks can keep its group at a broker that is stopping or drained.
-	SeekLimit = 20 * time.Second
+	// At one PUT for each, that is over a thousand partitions.
+	SeekLimit = 2 * time.Minute
 )
 
 // A seekRun is what a coordinator knows of a run of seeks. The zero one is over.
 type seekRun struct {
 	partitions map[groupstore.Partition]bool
-	hasRewound bool
 	due        time.Time // when to look whether it has ended
 	confirmed  bool      // its last seek was confirmed by the last look
 }
@@ -73,21 +69,8 @@ func (g *group) noteSeek(now time.Time, commit *Commit, p groupstore.Partition, 
 	g.seeks.partitions[p] = true
 	g.seeks.due = now.Add(SeekGap)
 	g.seeks.confirmed = false
-	g.SetSeeks(groupstore.Seeks{Running: true, Rewinding: g.Head.Seeks.Rewinding})
+	g.SetSeeks(groupstore.Seeks{Running: true})
 	return true
-}
-
-// noteRewind takes in a seek that goes back. A single one is stored as it is, and marks nothing.
-func (g *group) noteRewind(id topic.ID) {
-	if g.Head.Seeks.Rewinding == id {
-		g.durability.stepped = true
-		return
-	}
-	g.addMilestone()
-	if g.seeks.hasRewound {
-		g.SetSeeks(groupstore.Seeks{Running: true, Rewinding: id})
-	}
-	g.seeks.hasRewound = true
 }
 
 // expireSeeks ends a run whose client has gone silent, or that an earlier coordinator has left behind.
@@ -101,7 +84,7 @@ func (g *group) expireSeeks(now time.Time) {
 		g.endSeeks()
 	default:
 		// The client's time begins only when the last seek has been answered.
-		run.confirmed = g.c.inBucket(g.name, g.durability.milestone)
+		run.confirmed = g.c.inBucket(g.name, g.durability.milestone) && g.c.isNoted(g.name, g.durability.noting.last)
 		run.due = now.Add(SeekGap)
 	}
 }
@@ -109,18 +92,4 @@ func (g *group) expireSeeks(now time.Time) {
 func (g *group) endSeeks() {
 	g.seeks = seekRun{}
 	g.SetSeeks(groupstore.Seeks{})
-}
-
-// ConfirmSeeks ends the group's run of seeks, and returns once the bucket has them all.
-func (c *Coordinator) ConfirmSeeks(ctx context.Context, name string) error {
-	deadline := time.Now().Add(seekTimeout)
-	k := &call{run: func(g *group, _ time.Time) error {
-		g.endSeeks()
-		g.addMilestone()
-		return nil
-	}}
-	if err := c.do(ctx, name, k); err != nil {
-		return err
-	}
-	return c.Confirm(ctx, Receipt{group: name, milestone: k.milestone, deadline: deadline})
 }

@@ -23,21 +23,31 @@ func (w *world) seek(b *broker, conn Connection, who membership.Caller, partitio
 	return err
 }
 
-// copyOfGroups returns what the bucket would have if it had just caught up.
-func (w *world) copyOfGroups() *catalog.Memory {
-	copied := catalog.NewMemory()
-	for _, item := range must(w.catalog.Read(w.Context(), catalog.Latest, groupstore.Keys)).Ranges[0] {
+// An image is what the transcript has of the groups.
+type image struct {
+	*catalog.Memory
+	heads []catalog.Item // with their first revisions
+}
+
+// copyOfGroups returns what the transcript would have if it had just caught up.
+func (w *world) copyOfGroups() image {
+	view := must(w.catalog.Read(w.Context(), catalog.Latest, groupstore.Keys, groupstore.HeadKeys))
+	copied := image{catalog.NewMemory(), view.Ranges[1]}
+	for _, item := range view.Ranges[0] {
 		must(copied.Commit(w.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
 	}
 	return copied
 }
 
-// expectRestored checks the offsets that a restore from a copy gives the partitions of "t".
-func (w *world) expectRestored(copied *catalog.Memory, want string) {
+// expectRestored checks the offsets that a restore from a copy, and from the notes that are stored by now, gives the partitions of "t".
+func (w *world) expectRestored(copied image, want string) {
 	w.Helper()
+	era, _ := w.brokers[0].cfg.Cluster.CurrentEra()
+	noted, _, err := groupstore.ReadNotes(w.Context(), w.store, era, copied.heads)
+	w.expectOutcome(err, nil)
 	restored, topics := catalog.NewMemory(), w.topics.Current()
 	endless := func(groupstore.Partition) (int64, bool) { return math.MaxInt64, true }
-	must(groupstore.Carry(w.Context(), copied, restored, topics, "g", nil, 0, endless))
+	must(groupstore.Carry(w.Context(), copied, restored, topics, "g", noted["g"], 0, endless))
 	offsets := must(groupstore.Read(w.Context(), restored, "g")).Offsets
 
 	var got []string
@@ -65,30 +75,37 @@ func (w *world) readTo100(b *broker) (membership.Caller, Connection) {
 	return member, conn
 }
 
-func TestTheRewindsOfARunShareTheirWaitAndNoRestoreSkipsEvents(t *testing.T) {
+func TestTheRewindsOfARunNeedOnlyTheirNotesAndARestoreHasThemAll(t *testing.T) {
 	simulate(t, func(w *world) {
-		stall, resume := w.record()
+		stall, _ := w.record()
+		w.noteStore = w.store
 		b := w.start(sighted)
 		member, conn := w.readTo100(b)
-		w.expectOutcome(w.seek(b, conn, member, 0, 10), nil)
-		w.expectRestored(w.copyOfGroups(), "10 100 100 100")
-		w.expectOutcome(w.seek(b, conn, member, 1, 11), nil)
-
 		stall()
 		bucket := w.copyOfGroups()
-		w.expectOutcome(w.seek(b, conn, member, 2, 12), nil)
-		w.expectOutcome(w.seek(b, conn, member, 3, 13), nil)
-		w.expectRestored(bucket, "start start start start")
-
-		w.expectOutcome(b.ConfirmSeeks(w.Context(), "g"), ErrNotDurable)
-		resume()
-		w.expectOutcome(b.ConfirmSeeks(w.Context(), "g"), nil)
-		w.expectRestored(w.copyOfGroups(), "10 11 12 13")
+		for partition, want := range []string{"10 100 100 100", "10 11 100 100", "10 11 12 100", "10 11 12 13"} {
+			w.expectOutcome(w.seek(b, conn, member, int32(partition), int64(10+partition)), nil)
+			w.expectRestored(bucket, want)
+		}
 	})
 }
 
-func TestNoRewindIsConfirmedBeforeTheBucketHasItOrItsRunsMark(t *testing.T) {
-	for confirmed := range int32(2) {
+func TestARestoreStartsATopicThatAnEarlierReleaseWasRewindingAtItsLogStart(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.readTo100(w.start(sighted))
+		bucket, topics := w.copyOfGroups(), w.topics.Current()
+		stored := must(groupstore.Read(w.Context(), bucket, "g"))
+		stored.SetSeeks(groupstore.Seeks{Running: true, Rewinding: topics.ByName("t").ID})
+		must(stored.Save(topics, 0, func(write groupstore.Write) (catalog.Revision, error) {
+			result, err := bucket.Commit(w.Context(), catalog.Txn{Then: write.Then})
+			return result.Revision, err
+		}))
+		w.expectRestored(bucket, "start start start start")
+	})
+}
+
+func TestNoRewindIsConfirmedBeforeTheBucketHasIt(t *testing.T) {
+	for confirmed := range int32(4) {
 		simulate(t, func(w *world) {
 			stall, _ := w.record()
 			b := w.start(sighted)
@@ -121,6 +138,9 @@ func TestARunThatIsNotEndedLeavesNoMark(t *testing.T) {
 				}
 				after(w, b)
 				w.expectRestored(w.copyOfGroups(), "10 10 10 100")
+				if head := must(groupstore.Heads(w.Context(), w.catalog, "g"))["g"]; head.Seeks.Running {
+					w.Error("the run would still keep its group at a drained broker")
+				}
 			})
 		})
 	}

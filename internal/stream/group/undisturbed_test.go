@@ -90,7 +90,6 @@ func TestARunOfSeeksOutlastsWritesOfUnknownOutcome(t *testing.T) {
 					b.loseWrites(4*time.Second, applied)
 					w.expectOutcome(w.seek(b, conn, member, partition, 10), nil)
 				}
-				w.expectOutcome(b.ConfirmSeeks(w.Context(), "g"), nil)
 				w.expectRestored(w.copyOfGroups(), "10 10 10 10")
 			})
 		})

@@ -45,8 +45,6 @@ type broker struct {
 	*Coordinator
 	link *catalog.Faulty
 	kill func()
-
-	onlyIfHeld bool // its clients are librdkafka, which is refused for a lost partition
 }
 
 // A sight is how a broker learns of other brokers and of topics.
@@ -160,7 +158,7 @@ func (w *world) tryOver(b *broker, conn Connection, who membership.Caller, at in
 
 // Commit does all that a connection does for a commit.
 func (b *broker) Commit(ctx context.Context, name string, conn Connection, who membership.Caller, offsets []Offset) ([]error, error) {
-	return b.carryOut(ctx, name, Commit{Caller: who, Offsets: offsets, Connection: conn, Arrived: time.Now(), OnlyIfHeld: b.onlyIfHeld})
+	return b.carryOut(ctx, name, Commit{Caller: who, Offsets: offsets, Connection: conn, Arrived: time.Now()})
 }
 
 // connect returns a connection that is opened now.
