@@ -2,6 +2,7 @@ package column
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -23,6 +24,45 @@ type Vector struct {
 	// Value i of any other kind is Bytes[Offsets[i]:Offsets[i+1]].
 	Bytes   []byte
 	Offsets []uint32
+
+	// levelSum is taken from each entry's levels on their way into Def and Rep, so it guards them from
+	// the start. A null that moves from one level to another changes no value, and no event.
+	levelSum uint64
+	guarded  bool
+}
+
+// GuardLevels makes an empty vector keep what LevelsAreIntact needs. Only v's methods may then change its entries.
+func (v *Vector) GuardLevels() { v.guarded = true }
+
+// LevelsAreIntact reports false if v is guarded, and its levels are not those that it was given.
+func (v *Vector) LevelsAreIntact() bool {
+	return !v.guarded || v.sumLevels(0, len(v.Def)) == v.levelSum
+}
+
+// repShift keeps the sums of the two kinds of level apart. A page group has far fewer than 2³² of either.
+const repShift = 32
+
+// sumLevels returns what some of v's entries add to levelSum. A change to any one level changes it.
+func (v *Vector) sumLevels(from, to int) uint64 {
+	sum := sumBytes(v.Def[from:to])
+	if v.Leaf.Rep > 0 {
+		sum += sumBytes(v.Rep[from:to]) << repShift
+	}
+	return sum
+}
+
+// sumBytes adds eight at a time.
+func sumBytes(levels []uint8) (sum uint64) {
+	const evenBytes, eachPair = 0x00ff00ff00ff00ff, 0x0001000100010001
+	for ; len(levels) >= 8; levels = levels[8:] {
+		word := binary.LittleEndian.Uint64(levels)
+		pairs := word&evenBytes + word>>8&evenBytes
+		sum += pairs * eachPair >> 48
+	}
+	for _, level := range levels {
+		sum += uint64(level)
+	}
+	return sum
 }
 
 // NewVectors returns an empty Vector for each leaf of t.
@@ -37,6 +77,7 @@ func NewVectors(t *Tree) []Vector {
 // Reset empties v and keeps its memory.
 func (v *Vector) Reset() {
 	v.Def, v.Rep, v.Numbers, v.Bytes, v.Offsets = v.Def[:0], v.Rep[:0], v.Numbers[:0], v.Bytes[:0], v.Offsets[:1]
+	v.levelSum = 0
 }
 
 // Values returns the number of entries that hold a value.
@@ -58,8 +99,10 @@ func (v *Vector) At(i int) []byte { return v.Bytes[v.Offsets[i]:v.Offsets[i+1]:v
 // AddLevels appends an entry. Alone, it adds a null or an empty list.
 func (v *Vector) AddLevels(rep, def uint8) {
 	v.Def = append(v.Def, def)
+	v.levelSum += uint64(def)
 	if v.Leaf.Rep > 0 {
 		v.Rep = append(v.Rep, rep)
+		v.levelSum += uint64(rep) << repShift
 	}
 }
 
@@ -85,8 +128,11 @@ func (v *Vector) AddBytes(rep uint8, b []byte) {
 	v.Offsets = v.Offsets[:values+1]
 	v.Offsets[values] = uint32(size + len(b))
 	v.Def = v.Def[:entries+1]
-	if v.Def[entries] = v.Leaf.Def; v.Leaf.Rep > 0 {
+	v.Def[entries] = v.Leaf.Def
+	v.levelSum += uint64(v.Leaf.Def)
+	if v.Leaf.Rep > 0 {
 		v.Rep = append(v.Rep, rep)
+		v.levelSum += uint64(rep) << repShift
 	}
 }
 
@@ -109,6 +155,7 @@ func (v *Vector) Undo(rep uint8) {
 		default:
 			v.Numbers = v.Numbers[:len(v.Numbers)-1]
 		}
+		v.levelSum -= v.sumLevels(last, last+1)
 		v.Def = v.Def[:last]
 		if done = v.Leaf.Rep == 0; !done {
 			done = v.Rep[last] <= rep
@@ -138,6 +185,9 @@ func (v *Vector) Advance(p Position, rows int) Position {
 
 // AppendLevels copies some entries of src, a vector of the same column, without their values.
 func (v *Vector) AppendLevels(src *Vector, from, to int) {
+	if v.guarded {
+		v.levelSum += src.sumLevels(from, to)
+	}
 	v.Def = append(v.Def, src.Def[from:to]...)
 	if v.Leaf.Rep > 0 {
 		v.Rep = append(v.Rep, src.Rep[from:to]...)

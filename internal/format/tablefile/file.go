@@ -56,8 +56,6 @@ type file struct {
 	// inputs if it inherits the sum, and otherwise the page groups that have been rendered.
 	placed   uint64
 	inherits bool
-	// levels has a sum for each vector of the open page group, if a Writer fills those.
-	levels   []levelSum
 	survey   survey
 	checksum uint32 // of the bytes that have been read back
 	err      error  // the first mismatch, or failure of the sink

@@ -6,7 +6,7 @@ package tablefile
 //   - each column decodes to the very levels and values that were encoded;
 //   - each run renders to events with the Sum that they had before they were
 //     shredded, or had in the files that are merged;
-//   - all values together, and each nested column's levels, have the sums that they had when they were shredded;
+//   - all values together, and each nested column's levels, have the sums that they had as they were shredded;
 //   - each column chunk is made of those very pages, and its dictionary is what they took it for;
 //   - both footers parse, and their statistics are those of the decoded rows.
 //
@@ -63,7 +63,7 @@ func (f *file) readBackGroup(columns []storedColumn) error {
 		if !sameRows(written, read) {
 			return fmt.Errorf("column %s decodes to other values", written.Leaf.Name)
 		}
-		if f.levels != nil && !f.levels[i].matches(written) {
+		if !written.LevelsAreIntact() {
 			return fmt.Errorf("column %s has other nulls than were put into it", written.Leaf.Name)
 		}
 	}

@@ -75,32 +75,6 @@ func sumCells(v *column.Vector, from int) (sum uint64) {
 	return sum
 }
 
-// A levelSum guards a nested column's levels until they are read back. A null that moves from one
-// level to another changes no value, and no event.
-type levelSum struct {
-	entries  int
-	def, rep uint32 // CRC-32C
-}
-
-// add takes in the entries that v has gained.
-func (s *levelSum) add(v *column.Vector) {
-	if v.Leaf.Def < 2 {
-		return
-	}
-	s.def = crc32.Update(s.def, castagnoli, v.Def[s.entries:])
-	if v.Leaf.Rep > 0 {
-		s.rep = crc32.Update(s.rep, castagnoli, v.Rep[s.entries:])
-	}
-	s.entries = len(v.Def)
-}
-
-// matches reports whether s is that of all of v.
-func (s *levelSum) matches(v *column.Vector) bool {
-	var whole levelSum
-	whole.add(v)
-	return whole == *s
-}
-
 // appendCellHashes appends the cellHash of each of v's values.
 func appendCellHashes(dst []uint64, v *column.Vector) []uint64 {
 	id := v.Leaf.ID

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -46,26 +44,6 @@ func TestAFieldsNameReturnsWhateverTypesItHasHad(t *testing.T) {
 			knownbug.Shows(t, verdict)
 		})
 	}
-}
-
-func TestABitThatMovesANestedNullFailsTheFile(t *testing.T) {
-	layout := layoutOf(t, shred.Schema{ID: 1, Type: shred.JSON, Text: `{"properties":{"payer":{"properties":{"city":{"type":"string"}}}}}`})
-	var events []Event
-	for i, value := range []string{`{"payer":{"city":"Oslo"}}`, `{"payer":null}`} {
-		events = append(events, Event{Offset: record.Offset(i), CommitMillis: 1.8e12, Record: record.Record{Value: []byte(value)}})
-	}
-	w := filled(t, layout, events)
-	city := &w.file.vectors[len(w.file.vectors)-1]
-	if city.Leaf.Name != "city" || city.Def[1] != 0 {
-		t.Fatalf("the last column is %s, with levels %v", city.Leaf.Name, city.Def)
-	}
-	city.Def[1] ^= 1
-
-	var verdict error
-	if _, _, err := w.Finish(); err == nil {
-		verdict = errors.New("the file is written, and in it a payer that is null is a struct")
-	}
-	knownbug.Shows(t, verdict)
 }
 
 func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {

@@ -57,6 +57,12 @@ func NewWriter(layout Layout) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i, leaf := range f.tree.Leaves {
+		// In a flat column a moved null changes the number of values, which other checks notice.
+		if leaf.Def >= 2 {
+			f.vectors[i].GuardLevels()
+		}
+	}
 	shredder, err := shred.NewShredder(layout, f.tree, f.vectors)
 	if err != nil {
 		return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
@@ -137,12 +143,8 @@ func (w *Writer) Work() Work { return w.work }
 func (w *Writer) SkipAudit() { w.shredder.SkipAudit = true }
 
 func (w *Writer) sumNewCells() {
-	if w.file.levels == nil {
-		w.file.levels = make([]levelSum, len(w.file.vectors))
-	}
 	for i := range w.file.vectors {
 		v := &w.file.vectors[i]
-		w.file.levels[i].add(v)
 		w.file.cells += sumCells(v, w.summed[i])
 		w.summed[i] = v.Values()
 	}
@@ -152,7 +154,6 @@ func (w *Writer) endGroup() {
 	w.sumNewCells()
 	w.file.endGroup()
 	clear(w.summed)
-	clear(w.file.levels)
 }
 
 // AddHole appends the offsets from first up to, but without, end, which have no
@@ -334,7 +335,6 @@ func (w *Writer) Reset() {
 	w.rows = 0
 	w.last = Run{}
 	clear(w.summed)
-	clear(w.file.levels)
 	w.badShapes = 0
 	w.overBound = 0
 	w.work = Work{}
