@@ -34,6 +34,11 @@ Spark 3.5.7 with 1.10.1, `count(DISTINCT id)` of 20,000 UUIDs, in a one-off run:
 The planner took every predicate with `left`, `right` or `child` for "may match". That is slow for most columns, and wrong for whole hours of `_kafka_commit_time`, which Spark does not filter again.
 One reader now takes both forms. A predicate on the commit time that it cannot judge exactly is refused. Days, months and years of it are exact too, since refusing those would have broken queries that worked.
 
+## A file of only NaN
+
+Iceberg skips a file for `d > 5` if its counts of values and of NaNs are equal, while Spark takes NaN for the highest number. So a manifest leaves out the count of values for such a column.
+Leaving out the count of NaNs would do as well, but could not be read back: a missing one means that the column is no float. Test: `TestAFileOfOnlyNaNIsNotSkipped`. Manifests that were written earlier keep both until they are merged.
+
 ## Two names in DuckDB
 
 - 1.5.0 and 1.5.1 crash on the guard against time travel in `live`, and without it give the present rows. They are refused `live`, and told which release to use.

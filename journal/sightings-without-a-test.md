@@ -27,7 +27,7 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 | After an upgrade, a restore from a file brought a deleted topic back as `tarn_recovered_` | Once |
 | A paused broker beside a slow catalog stopped a healthy zone for 33 s | Once in four |
 | kafka-python's members exited under kills and cuts, once with `KafkaConnectionError`. Kafka was not compared | Three times |
-| Spark's `d > 5` differed between `live` and `tables` for a file with only NaN. ClickHouse failed on a nested member named `null` | Once each |
+| ClickHouse failed on a nested member named `null` | Once each |
 
 The first two rows fit two bugs of groups that have since been fixed: a static member that restarts between two cooperative rounds, and a topic that is deleted as it is assigned. That they were the causes is not shown.
 

@@ -190,3 +190,12 @@ func TestAManifestLeavesOutABoundThatMayHaveTheWrongSign(t *testing.T) {
 		same(t, got, []iceberg.Entry{entry}, err)
 	}
 }
+
+func TestTheCountsOfAColumnOfOnlyNaNReadBack(t *testing.T) {
+	const lat = 34
+	entry := entries[1]
+	entry.Stats = []column.Stats{{ID: lat, Bytes: 16, Values: 2, NaNs: 2}}
+	manifest, _ := bucket.EncodeManifest(iceberg.Manifest{Object: "t/m", SnapshotID: snapshot.ID, Sequence: snapshot.Sequence}, schema, []iceberg.Entry{entry})
+	got, err := bucket.DecodeManifest(manifest)
+	same(t, got, []iceberg.Entry{entry}, err)
+}
