@@ -36,13 +36,17 @@ A snapshot that is not whole expires when its schema is forgotten.
 **Tests.** `TestEnginesGetNamesAndFilesOfOneMomentOrAnError`, with real engines. `TestATableSaysFromWhereItsHistoryHasTheValuesOfItsNames`,
 `TestNoClientIsOfferedASnapshotThatItWouldReadUnderLaterNames`, `TestASnapshotFromBeforeABackfillKeepsItsSchemaOrExpires`.
 
-## Still open: DuckDB with a slow clock lags
+## DuckDB with a slow clock lagged
+
+It [now fails](duckdb-with-a-slow-clock.md). This is how it stood.
 
 Its sums are now right for the snapshot that it reads, which is as old as its clock is slow. By its source, three queries send the same request and pick their snapshot by the same function of the answer:
 a plain one on a clock that shows T, one in a transaction that began at T, and `AT (TIMESTAMP => T)`. No request has the client's time.
 So the newest snapshot for the first is a wrong answer for the third. An error for the first two is possible, through a metadata log that names no real file, but it would fail every transaction that reads a table some seconds after it began.
 
-## Still open: a stream that starts before the change
+## A stream that starts before the change
+
+The second of the fixes below [is back](bug-incremental-read-misses-a-backfill.md), with an error that names the cure.
 
 It takes the files that were appended then, under today's names. Two fixes were built, with a second mark for the last append that lacks values. A cookie spared streams that were running, which keep their old names. Both were undone.
 

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
-	"strings"
+	"regexp"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -56,7 +56,7 @@ func TestEnginesGetNamesAndFilesOfOneMomentOrAnError(t *testing.T) {
 	}
 	refused := func(e *engine, why, method string, args ...string) {
 		t.Helper()
-		if got, err := e.try(method, args...); err == nil || !strings.Contains(err.Error(), why) {
+		if got, err := e.try(method, args...); err == nil || !regexp.MustCompile(why).MatchString(err.Error()) {
 			t.Errorf("%s: %s %v gives %v, %v; want an error with %q", e.name, method, args, got.Values, err, why)
 		}
 	}
@@ -82,7 +82,8 @@ func TestEnginesGetNamesAndFilesOfOneMomentOrAnError(t *testing.T) {
 	awaitStream() // one that is running goes on
 	const both, all = "[map[price:5] map[price:5.5]]", "true ORDER BY _kafka_offset"
 
-	refused(duck, "no-snapshot-is-that-old", "values", "tables.orders", "price", all)
+	// Which error it is depends on how long ago the next snapshot came.
+	refused(duck, "no-snapshot-is-that-old|changed since this transaction began", "values", "tables.orders", "price", all)
 	duck.do("rollback")
 	right(duck, both, "values", "tables.orders", "price", all)
 	right(duck, "[map[price:5]]", "values", "tables.orders AT (VERSION => "+first+")", "price", all)

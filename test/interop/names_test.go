@@ -3,15 +3,14 @@ package interop
 import (
 	"encoding/binary"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -19,7 +18,7 @@ import (
 func TestEnginesFindAFieldsNameOnlyOnAColumnWithAllItsValues(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Compactors: 1, StoreProfile: "none", Grace: time.Minute})
+	c := harness.Start(t, harness.Options{Compactors: 1, StoreProfile: "none"})
 	registry, err := sr.NewClient(sr.URLs(c.Info().Registry))
 	harness.Must(t, err)
 	harness.Must(t, registry.SetCompatibility(t.Context(), sr.SetCompatibility{Level: sr.CompatNone})[0].Err)
@@ -97,10 +96,16 @@ func TestEnginesFindAFieldsNameOnlyOnAColumnWithAllItsValues(t *testing.T) {
 	}
 
 	// Like a streaming read, this takes the files that were appended, and not those that replaced them.
-	appended := fmt.Sprint(engines[2].do("values", "tables.orders.changes", "price", "_kafka_offset = 0").Values)
-	var verdict error
-	if appended != "[map[price:5]]" {
-		verdict = fmt.Errorf("an incremental read finds %s", appended)
+	spark := engines[2]
+	got, err := spark.try("values", "tables.orders.changes", "price", "_kafka_offset = 0")
+	cure := regexp.MustCompile(`stream-from-timestamp-to-(\d+)`).FindStringSubmatch(fmt.Sprint(err))
+	if cure == nil {
+		t.Fatalf("an incremental read of a file that lacks the column gives %v, %v", got.Values, err)
 	}
-	knownbug.Shows(t, verdict)
+	if got := fmt.Sprint(spark.do("stream_from", cure[1], "price,tip").Values); got != "[map[price:5.5 tip:8]]" {
+		t.Errorf("a stream from the time that the error names gives %s", got)
+	}
+	if got, err := spark.try("stream_from", "1", "price,tip"); !strings.Contains(fmt.Sprint(err), cure[0]) {
+		t.Errorf("a stream from before that time gives %v, %v", got.Values, err)
+	}
 }

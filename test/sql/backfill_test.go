@@ -24,6 +24,13 @@ func (s session) warnings(statement string) (warnings []string) {
 	return warnings
 }
 
+// backfillWarnings leaves out those of rows with errors.
+func (s session) backfillWarnings(statement string) []string {
+	s.t.Helper()
+	warnings := slices.DeleteFunc(s.warnings(statement), func(w string) bool { return strings.Contains(w, "_kafka_error") })
+	return append([]string(nil), warnings...)
+}
+
 // An app ships each field before its schema.
 func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 	t.Parallel()
@@ -62,7 +69,7 @@ func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 			}
 			return nil
 		})
-		if warnings := s.warnings(statement); warnings != nil {
+		if warnings := s.backfillWarnings(statement); warnings != nil {
 			t.Errorf("%s is right, but is warned: %q", statement, warnings)
 		}
 	}
@@ -81,17 +88,17 @@ func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 	wantAway("note")
 	// The count errs upwards: the row with an error has both a value and an extra.
 	want := "in drift, column note_incomplete is incomplete until the backfill of 3 older rows is done"
-	if got := s.warnings("SELECT count(note_incomplete), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
+	if got := s.backfillWarnings("SELECT count(note_incomplete), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
 		t.Errorf("got the warnings %q", got)
 	}
 	// Rows without leftovers gain from a change of type too. The integers keep their name, since the row that they lack has an error.
 	register(`"total":{"type":"number"},"tip":{"type":"integer"},"note":{"type":"string"}`)
 	s.want("SELECT sum(total), max(_kafka_error) FROM drift", "60|total: not a 64-bit integer")
 	want = "in drift, column total_incomplete is incomplete until the backfill of 4 older rows is done"
-	if got := s.warnings("SELECT sum(total_incomplete), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
+	if got := s.backfillWarnings("SELECT sum(total_incomplete), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
 		t.Errorf("got the warnings %q", got)
 	}
-	if got := s.warnings("SELECT sum(tip) FROM drift"); got != nil {
+	if got := s.backfillWarnings("SELECT sum(tip) FROM drift"); got != nil {
 		t.Errorf("a column that is complete got the warnings %q", got)
 	}
 	c.Restart("compactor-0")

@@ -17,6 +17,8 @@ const (
 	snapshotCookie = "tarn-snapshot-id"
 	// See names.go.
 	namesCookie = "tarn-names"
+	// This one comes back with a refresh of the table. It has iceberg.History's AppendsFrom as of the last load.
+	appendsCookie = "tarn-appends-from"
 )
 
 var errMadeAgain = &failure{http.StatusBadRequest, "BadRequestException",
@@ -46,12 +48,12 @@ func holdsAnother(r *http.Request, t *topic.Topic) bool {
 	return err == nil && cookie.Value != t.ID.String()
 }
 
-// lastLoadedSnapshot returns 0 if the client has no such cookie.
-func lastLoadedSnapshot(r *http.Request) int64 {
-	cookie, err := r.Cookie(snapshotCookie)
+// numberIn returns 0 if the client has no such cookie.
+func numberIn(r *http.Request, name string) int64 {
+	cookie, err := r.Cookie(name)
 	if err != nil {
 		return 0
 	}
-	id, _ := strconv.ParseInt(cookie.Value, 10, 64)
-	return id
+	number, _ := strconv.ParseInt(cookie.Value, 10, 64)
+	return number
 }

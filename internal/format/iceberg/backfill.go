@@ -64,6 +64,8 @@ type Properties struct {
 	Incomplete string `json:"tarn.backfill.incomplete-columns,omitempty"`
 	// Withheld is Schema.Withheld as a JSON object, or empty.
 	Withheld string `json:"tarn.withheld-columns,omitempty"`
+	// ErrorRows is Schema.ErrorRows.
+	ErrorRows int64 `json:"tarn.rows-with-errors,string,omitempty"`
 	// Nested is Schema.NestedFileNames as a JSON object, or empty.
 	Nested string `json:"tarn.nested-file-names,omitempty"`
 	// CaseSensitive is for Flink, which takes a table's properties for the options of its scans. See hasTwinInLowerCase.
@@ -72,6 +74,7 @@ type Properties struct {
 }
 
 func propertiesOf(s Schema) (p Properties) {
+	p.ErrorRows = s.ErrorRows
 	p.CaseSensitive = slices.ContainsFunc(s.Columns, hasTwinInLowerCase)
 	if !slices.ContainsFunc(s.Columns, func(c column.Column) bool { return c.ID == column.ExtraID }) {
 		return p

@@ -8,10 +8,13 @@ import (
 	"slices"
 )
 
-// A History is zero if all of a table's snapshots are whole.
+// A History holds two sequence numbers. Each is zero if no snapshot comes before it.
 type History struct {
-	// WholeFrom is the sequence number of the first snapshot whose files all have the values of the current names. So have all later ones.
+	// WholeFrom is the first snapshot whose files all have the values of the current names. So have all later ones.
 	WholeFrom int64 `json:"tarn.history.whole-from,string,omitempty"`
+	// AppendsFrom is the same for the files that snapshots appended, which are what a streaming read takes.
+	// It is never above WholeFrom.
+	AppendsFrom int64 `json:"tarn.history.appends-from,string,omitempty"`
 }
 
 // MayHaveHistory reports false only for a metadata.json whose History is zero. It is much quicker than decoding that.

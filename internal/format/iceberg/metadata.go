@@ -86,6 +86,8 @@ type Summary struct {
 	DeletedAnyHourFiles int64 `json:"tarn.deleted-any-hour-files,string,omitempty"`
 	// Backfill says that some of the files which the snapshot removed were waiting for one.
 	Backfill bool `json:"tarn.removed-incomplete-files,string,omitempty"`
+	// LayoutsBehind is by how many versions the layout of some appended file is older than the schema's.
+	LayoutsBehind int `json:"tarn.layouts-behind,string,omitempty"`
 }
 
 // Current returns the current snapshot, or nil if the table has none.

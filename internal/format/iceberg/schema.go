@@ -15,6 +15,8 @@ type Schema struct {
 
 	// Backfill changes while the ID stays. Engines see it in the table's properties.
 	Backfill Backfill
+	// ErrorRows is how many rows have a value that does not wholly fit its columns.
+	ErrorRows int64
 	// Withheld tells, for each field whose name no column has, why that is.
 	Withheld map[string]string
 	// Outgrown is shred.Progress's. Engines do not see it.

@@ -25,11 +25,20 @@ func (d *draft) markHistory(prev State) {
 			history.WholeFrom = max(history.WholeFrom, s.Sequence)
 		}
 	}
+	for _, s := range snapshots[:d.metadata.CountBefore(history.WholeFrom)] {
+		appends := s.Summary.Operation == iceberg.Append && s.Summary.AddedFiles > 0
+		if appends && layoutVersionOf(s.SchemaID)-s.Summary.LayoutsBehind < d.schema.Filled {
+			history.AppendsFrom = max(history.AppendsFrom, s.Sequence+1)
+		}
+	}
 }
 
-// forgetHistory clears the mark once no snapshot comes before it.
+// forgetHistory clears the marks that no snapshot comes before any longer.
 func (d *draft) forgetHistory() {
-	if d.metadata.CountBefore(d.metadata.Properties.WholeFrom) == 0 {
-		d.metadata.Properties.History = iceberg.History{}
+	history := &d.metadata.Properties.History
+	for _, mark := range []*int64{&history.WholeFrom, &history.AppendsFrom} {
+		if d.metadata.CountBefore(*mark) == 0 {
+			*mark = 0
+		}
 	}
 }

@@ -18,12 +18,13 @@ func (x *table) commitUnder(layout shred.Layout, backfill iceberg.Backfill, chan
 
 func TestATableSaysFromWhereItsHistoryHasTheValuesOfItsNames(t *testing.T) {
 	for name, c := range map[string]struct {
-		refill, rewritten bool
-		want              iceberg.History
+		refill, rewritten, late bool
+		want                    iceberg.History
 	}{
-		"no file gains":                  {},
-		"a file with leftovers gains":    {rewritten: true, want: iceberg.History{WholeFrom: 3}},
-		"any file that is gone may gain": {refill: true, want: iceberg.History{WholeFrom: 3}},
+		"no file gains":                    {},
+		"a file with leftovers gains":      {rewritten: true, want: iceberg.History{WholeFrom: 3, AppendsFrom: 2}},
+		"a file of the old layout is late": {rewritten: true, late: true, want: iceberg.History{WholeFrom: 3, AppendsFrom: 3}},
+		"any file that is gone may gain":   {refill: true, want: iceberg.History{WholeFrom: 3, AppendsFrom: 2}},
 	} {
 		x := newTable(t)
 		expect := func(want iceberg.History) {
@@ -38,6 +39,9 @@ func TestATableSaysFromWhereItsHistoryHasTheValuesOfItsNames(t *testing.T) {
 			grown.Refills = []shred.Refill{{Version: 2}}
 		}
 		first, second := snapshot.Change{Add: x.files(1, 1, 10)}, snapshot.Change{Add: x.files(1, 1, 10)}
+		if c.late {
+			second.LayoutsBehind = 1
+		}
 
 		x.commitUnder(layoutOf(1), iceberg.Backfill{}, first)
 		x.commitUnder(grown, pending, second)

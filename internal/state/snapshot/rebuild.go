@@ -49,7 +49,7 @@ func (w *Writer) Rebuild(ctx context.Context, prev State, schema iceberg.Schema,
 
 	d.State = State{
 		List: w.folder() + w.cfg.Cluster.NewName() + listSuffix, Sequence: d.next.Sequence, SnapshotID: d.next.ID,
-		TimeMs: d.next.TimeMs, NewestMs: prev.NewestMs, Files: int64(len(files)), ExtraRows: prev.ExtraRows,
+		TimeMs: d.next.TimeMs, NewestMs: prev.NewestMs, Files: int64(len(files)), ExtraRows: prev.ExtraRows, ErrorRows: prev.ErrorRows,
 	}
 	for _, f := range files {
 		d.Rows += f.Rows

@@ -78,6 +78,7 @@ func (s State) schema(layout shred.Layout, backfill iceberg.Backfill, added []ic
 
 	typed, away := layout.Shown(naming)
 	schema := iceberg.Schema{ID: id, Columns: column.Shown(append(layout.Own(), typed...), rawTimestamps), Backfill: backfill, Outgrown: progress.Outgrown}
+	schema.ErrorRows = max(s.ErrorRows, 0) + errorRows(added...)
 	schema.Provisional = layout.HasOrphans()
 	schema.NestedFileNames = layout.NestedFileNames(typed)
 	if done := len(layout.Gains) - naming.Pending; done > 0 {
