@@ -229,7 +229,7 @@ func TestUsersAndACLsSurviveTheLossOfTheCatalog(t *testing.T) {
 	c.Kill("catalog-0")
 	check(t, os.RemoveAll(c.Node("catalog-0").Dir))
 	c.Restart("catalog-0")
-	account := harness.Output(t, direct(c, "restore", "--quiet-for", "1s"))
+	account := harness.Output(t, direct(c, "restore", "--quiet-for", "1s", "--old-nodes-stopped"))
 	c.Restart("broker-0")
 	logIn(t, c.Info().Kafka[0], bob) // while it is read-only
 	harness.Output(t, direct(c, "restore", "--accept", regexp.MustCompile(`--accept (\w+)`).FindStringSubmatch(account)[1]))

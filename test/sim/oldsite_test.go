@@ -2,107 +2,130 @@ package sim
 
 import (
 	"context"
-	"errors"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
-func TestAnOldSiteThatCannotReachTheBucketTellsNoEndAfterARestore(t *testing.T) {
-	withLedger(t, time.Minute, nil, func(l *ledger) {
-		l.write("a=1")
-		client := l.newClient()
-		defer client.Close()
-		admin := kadm.NewClient(client)
-		must(0, must(admin.ListEndOffsets(l.t.Context(), ledgerTopic)).Error())
+// cutOffFromTheStore fails every node's requests until mend is called.
+func (l *ledger) cutOffFromTheStore() (mend func()) {
+	for _, n := range l.nodes {
+		n.process().store.SetHook(func(context.Context, objstore.Call, func() error) error { return objstore.ErrInjected })
+	}
+	return func() {
 		for _, n := range l.nodes {
-			n.process().store.SetHook(func(context.Context, objstore.Call, func() error) error { return objstore.ErrInjected })
+			n.process().store.SetHook(nil)
 		}
-		time.Sleep(time.Minute) // for the uploads that are under way
+	}
+}
+
+// A question has an answer that a restored cluster can outdate.
+type question struct {
+	name       string
+	isAnswered func() bool
+}
+
+// questions puts group g at offset 1, and returns what can be asked about it, the ledger and the cluster.
+func (l *ledger) questions() []question {
+	l.write("a=1")
+	client := l.newClient()
+	defer client.Close()
+	var at kadm.Offsets
+	at.AddOffset(ledgerTopic, 0, 1, -1)
+	must(0, kadm.NewClient(client).CommitAllOffsets(l.t.Context(), "g", at))
+	id := must(kadm.NewClient(client).ListTopics(l.t.Context()))[ledgerTopic].ID
+
+	unknown := kmsg.NewPtrMetadataRequest()
+	unknown.Topics = []kmsg.MetadataRequestTopic{{Topic: new("later")}}
+	fetch := func(offset int64) kmsg.Request {
+		request := kmsg.NewPtrFetchRequest()
+		request.Topics = []kmsg.FetchRequestTopic{{Topic: ledgerTopic, TopicID: id, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, CurrentLeaderEpoch: -1}}}}
+		return request
+	}
+	seek := func(timestamp int64) kmsg.Request {
+		request := kmsg.NewPtrListOffsetsRequest()
+		request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: ledgerTopic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: timestamp, CurrentLeaderEpoch: -1}}}}
+		return request
+	}
+	offsets := kmsg.NewPtrOffsetFetchRequest()
+	offsets.Groups = []kmsg.OffsetFetchRequestGroup{{Group: "g", MemberEpoch: -1}}
+	reset := kmsg.NewPtrOffsetCommitRequest()
+	reset.Group = "g"
+	reset.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: ledgerTopic, TopicID: id, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 1, LeaderEpoch: -1}}}}
+
+	overKafka := func(request kmsg.Request) func() bool {
+		return func() bool {
+			client := l.newClient(kgo.RequestRetries(0))
+			defer client.Close()
+			_, err := client.SeedBrokers()[0].Request(l.t.Context(), request)
+			return err == nil
+		}
+	}
+	overHTTP := func(path string) func() bool {
+		return func() bool { return l.dialRegistry(l.t, 0).send("GET", path, "")() != http.StatusServiceUnavailable }
+	}
+	return []question{
+		{"all topics", overKafka(kmsg.NewPtrMetadataRequest())},
+		{"an unknown topic", overKafka(unknown)},
+		{"a fetch at the end", overKafka(fetch(1))},
+		{"a fetch beyond the end", overKafka(fetch(2))},
+		{"the end", overKafka(seek(-1))},
+		{"the start", overKafka(seek(-2))},
+		{"a group's offsets", overKafka(offsets)},
+		{"the subjects", overHTTP("/subjects")},
+		{"a schema", overHTTP("/schemas/ids/1")},
+		{"the tables", overHTTP("/v1/namespaces/tables/tables")},
+		{"a reset to where the group is", overKafka(reset)},
+	}
+}
+
+func (l *ledger) wantAnswers(when string, want bool, questions []question) {
+	l.t.Helper()
+	for _, q := range questions {
+		if got := q.isAnswered(); got != want {
+			l.t.Errorf("%s, %s: answered is %v", when, q.name, got)
+		}
+	}
+}
+
+// The site is cut off at the last moment, so its lease is as new as can be.
+func TestAnOldSiteAnswersNothingOnceARestoreIsAccepted(t *testing.T) {
+	withLedger(t, time.Minute, nil, func(l *ledger) {
+		questions := l.questions()
+		time.Sleep(2 * time.Minute)
+		l.wantAnswers("before the restore", true, questions)
+
+		l.cutOffFromTheStore()
 		restored := catalog.NewMemory()
 		must(0, l.restoreInto(restored))
-
-		if ends, err := admin.ListEndOffsets(l.t.Context(), ledgerTopic); err == nil && ends.Error() == nil {
-			l.t.Errorf("the restored cluster takes events, and an old broker says that they end at %d", ends[ledgerTopic][0].Offset)
-		}
-		fetch := kmsg.NewPtrFetchRequest()
-		id := must(admin.ListTopics(l.t.Context()))[ledgerTopic].ID
-		fetch.Topics = []kmsg.FetchRequestTopic{{Topic: ledgerTopic, TopicID: id, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: 2, CurrentLeaderEpoch: -1}}}}
-		reply := must(fetch.RequestWith(l.t.Context(), client.SeedBrokers()[0]))
-		if err := kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode); !kerr.IsRetriable(err) {
-			l.t.Errorf("a consumer that has read on in the restored cluster gets %v", err)
-		}
+		l.wantAnswers("after the restore", false, questions)
 		l.end()
 		l.catalog = restored // for the final check
 	})
 }
 
-// withOldSite calls ask once a restore has been accepted, of which the nodes cannot hear. Group g is at offset 1.
-func withOldSite(t *testing.T, ask func(l *ledger, client *kgo.Client, at kadm.Offsets)) {
+func TestABrokerWithClientsAnswersThroughAShortOutageOfTheStoreAndAfterALongOne(t *testing.T) {
 	withLedger(t, time.Minute, nil, func(l *ledger) {
-		l.write("a=1")
-		client := l.newClient()
-		defer client.Close()
-		var at kadm.Offsets
-		at.AddOffset(ledgerTopic, 0, 1, -1)
-		must(0, kadm.NewClient(client).CommitAllOffsets(l.t.Context(), "g", at))
-		time.Sleep(time.Minute) // for the transcript
-		for _, n := range l.nodes {
-			n.process().store.SetHook(func(context.Context, objstore.Call, func() error) error { return objstore.ErrInjected })
+		questions := l.questions()
+		reads := questions[:len(questions)-1]
+		askFor := func(when string, d time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Second) {
+				l.wantAnswers(when, true, reads[:1])
+			}
 		}
-		time.Sleep(time.Minute) // for the uploads that are under way
-		restored := catalog.NewMemory()
-		must(0, l.restoreInto(restored))
-
-		ask(l, client, at)
-		l.end()
-		l.catalog = restored // for the final check
-	})
-}
-
-func TestAnOldSiteConfirmsNoResetAndTellsNoOffset(t *testing.T) {
-	withOldSite(t, func(l *ledger, client *kgo.Client, at kadm.Offsets) {
-		ctx, admin := l.t.Context(), kadm.NewClient(client)
-		if admin.CommitAllOffsets(ctx, "g", at) == nil {
-			l.t.Error("a reset is confirmed")
-		}
-		if offsets, err := admin.FetchOffsets(ctx, "g"); err == nil && offsets.Error() == nil {
-			l.t.Errorf("the group is said to be at %v", offsets)
-		}
-		if starts, err := admin.ListStartOffsets(ctx, ledgerTopic); err == nil && starts.Error() == nil {
-			l.t.Errorf("the log is said to start at %v", starts)
-		}
-	})
-}
-
-func TestAnOldSiteCallsNoTopicUnknown(t *testing.T) {
-	withOldSite(t, func(l *ledger, client *kgo.Client, _ kadm.Offsets) {
-		request := kmsg.NewPtrMetadataRequest()
-		request.Topics = []kmsg.MetadataRequestTopic{{Topic: new("later")}, {Topic: new(ledgerTopic)}}
-		topics := must(request.RequestWith(l.t.Context(), client.SeedBrokers()[0])).Topics
-		if err := kerr.ErrorForCode(topics[0].ErrorCode); !errors.Is(err, kerr.LeaderNotAvailable) {
-			l.t.Errorf("a topic that the restored cluster may have gets %v", err)
-		}
-		if err := kerr.ErrorForCode(topics[1].ErrorCode); err != nil {
-			l.t.Errorf("this may be a mere outage, and a known topic gets %v", err)
-		}
-	})
-}
-
-func TestAnOldSiteGivesNoListOfAllTopics(t *testing.T) {
-	withOldSite(t, func(l *ledger, client *kgo.Client, _ kadm.Offsets) {
-		var verdict error
-		if topics, err := kadm.NewClient(client).ListTopics(l.t.Context()); err == nil && topics.Error() == nil {
-			verdict = errors.New("the list of all topics lacks those that the restored cluster may have made")
-		}
-		knownbug.Shows(l.t, verdict)
+		askFor("while all is well", 2*time.Minute)
+		mend := l.cutOffFromTheStore()
+		askFor("early in an outage", 45*time.Second)
+		time.Sleep(time.Minute)
+		l.wantAnswers("late in an outage", false, questions)
+		mend()
+		l.wantAnswers("after an outage", true, questions)
 	})
 }

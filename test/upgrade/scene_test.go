@@ -217,7 +217,7 @@ func restore(t *testing.T, c *harness.Cluster) {
 		command.Env = append(command.Env, "TARN_S3_ACCESS_KEY="+info.S3.AccessKey, "TARN_S3_SECRET_KEY="+info.S3.SecretKey)
 		return harness.Output(t, command)
 	}
-	account := run("restore", "--quiet-for", "1s")
+	account := run("restore", "--quiet-for", "1s", "--old-nodes-stopped")
 	if strings.Contains(account, "DAMAGE") {
 		t.Errorf("the restore tells of damage:\n%s", account)
 	}

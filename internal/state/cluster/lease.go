@@ -160,11 +160,13 @@ func (l *lease) covers(put moment) bool {
 	return l.last.covers(put)
 }
 
-func (l *lease) wasRenewedWithin(d time.Duration) bool {
+func (l *lease) lastLook() time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Since(l.last.own) < d
+	return l.last.own
 }
+
+func (l *lease) wasRenewedWithin(d time.Duration) bool { return time.Since(l.lastLook()) < d }
 
 // PutLeased is Leased for one PUT.
 func (c *Cluster) PutLeased(ctx context.Context, store objstore.Store, name string, data []byte) error {
@@ -198,8 +200,7 @@ func (c *Cluster) Leased(ctx context.Context, put func(context.Context) error) e
 	return c.lease.lookNow(ctx)
 }
 
-// ConfirmEpoch returns nil if no restore had been accepted when it was called. An old catalog that is
-// still up knows nothing of a restore, so it cannot tell where a partition ends without this.
+// ConfirmEpoch returns nil if the bucket has answered within the last seconds, and had no end mark.
 func (c *Cluster) ConfirmEpoch(ctx context.Context) error {
 	if c.HoldsLease() {
 		return nil
@@ -262,15 +263,17 @@ func newLease(look func(context.Context) error) *lease {
 	l := &lease{renewed: make(chan struct{})}
 	close(l.renewed)
 	l.looks = catalog.NewFresh(func(ctx context.Context) (struct{}, error) { return struct{}{}, look(ctx) })
-	l.prompt = rand.Perm(endMarks)[:absentMarks]
+	l.prompt = anyEndMarks()
 	return l
 }
+
+func anyEndMarks() []int { return rand.Perm(endMarks)[:absentMarks] }
 
 // lookForEnd renews the lease, or stops the node if a restore has ended its epoch.
 func (c *Cluster) lookForEnd(ctx context.Context) error {
 	l := c.lease
 	began := time.Now()
-	date, err := c.findEndMarksAbsent(objstore.Foreground(ctx))
+	date, err := c.findEndMarksAbsent(objstore.Foreground(ctx), &l.prompt)
 	if errors.Is(err, errEnded) {
 		return c.superseded(ctx)
 	} else if err != nil {
@@ -297,7 +300,8 @@ func (c *Cluster) lookForEnd(ctx context.Context) error {
 var errEnded = errors.New("the bucket has an end mark")
 
 // findEndMarksAbsent returns the earliest of the dates at which the store had no end mark.
-func (c *Cluster) findEndMarksAbsent(ctx context.Context) (time.Time, error) {
+// It asks for those of prompt first, and leaves there the ones that answered.
+func (c *Cluster) findEndMarksAbsent(ctx context.Context, prompt *[]int) (time.Time, error) {
 	type answer struct {
 		number int
 		date   time.Time
@@ -320,7 +324,7 @@ func (c *Cluster) findEndMarksAbsent(ctx context.Context) (time.Time, error) {
 			answers <- answer{number, date, err}
 		}()
 	}
-	for _, number := range c.lease.prompt {
+	for _, number := range *prompt {
 		ask(number)
 	}
 
@@ -351,6 +355,6 @@ func (c *Cluster) findEndMarksAbsent(ctx context.Context) (time.Time, error) {
 			}
 		}
 	}
-	c.lease.prompt = absent
+	*prompt = absent
 	return slices.MinFunc(dates, time.Time.Compare), nil
 }
