@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,5 +33,28 @@ func TestAnAddressThatLeadsToTheCopyDoesNotPassForTheOriginal(t *testing.T) {
 				t.Errorf("beside the %s one: marked is %t, and the error %v", other, marked, err)
 			}
 		})
+	}
+}
+
+func TestAMoveThatCannotReachTheOriginalFailsUnlessThatIsGone(t *testing.T) {
+	t.Setenv("TARN_S3_ACCESS_KEY", "key")
+	t.Setenv("TARN_S3_SECRET_KEY", "secret")
+	for _, gone := range []bool{false, true} {
+		// The move gives up at the original's first refusal, where it would retry until its timeout.
+		ctx, giveUp := context.WithCancel(t.Context())
+		original := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusForbidden)
+			giveUp()
+		}))
+		cmd := moveCmd{OldBucketGone: gone}
+		cmd.S3Endpoint = []string{original.URL}
+		cmd.S3Region = "us-east-1"
+		for _, from := range [][]string{nil, {original.Listener.Addr().String() + "/old"}} {
+			if err := cmd.retire(ctx, cluster.Move{From: from}); (err == nil) != gone {
+				t.Errorf("from %q, with --old-bucket-gone=%t: %v", from, gone, err)
+			}
+		}
+		original.Close()
+		giveUp()
 	}
 }

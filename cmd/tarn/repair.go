@@ -26,10 +26,13 @@ type repairCmd struct {
 	// Lets a table and its consumers go on past events that are gone; that gain was not measured. Off because a hole
 	// is for good, and an object may yet be put back. Turn it on once a plain repair has named the offsets and no copy
 	// is left. See journal/repair.md.
-	AcceptLoss bool        `env:"-" help:"Give up what cannot be derived: lost offsets become a hole, and producers whose sequence numbers are lost go on."`
-	Depth      check.Depth `default:"files" enum:"names,files" help:"How much to read. names: all but the table files. files: those too."`
-	Topic      []string    `narrows:"" placeholder:"NAME" help:"Look only at these topics, and their lanes."`
-	Object     []string    `narrows:"" placeholder:"NAME" help:"Of the table files, read only these."`
+	AcceptLoss bool `env:"-" help:"Give up what cannot be derived: lost offsets become a hole, and producers whose sequence numbers are lost go on."`
+	// Gets back the live rows of a compacted file that was lost together with its hole map; there is no measured gain. Off because
+	// a deleted key may come back for good. Turn it on if that is the lesser harm. See journal/recovery-refuses-to-guess.md.
+	AcceptRevivedKeys bool        `env:"-" help:"If a compacted file is lost with its hole map, take its rows from older objects, though deleted keys may come back."`
+	Depth             check.Depth `default:"files" enum:"names,files" help:"How much to read. names: all but the table files. files: those too."`
+	Topic             []string    `narrows:"" placeholder:"NAME" help:"Look only at these topics, and their lanes."`
+	Object            []string    `narrows:"" placeholder:"NAME" help:"Of the table files, read only these."`
 
 	command.ClusterFile
 	durableFlags
@@ -42,6 +45,7 @@ func (c *repairCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Cont
 	bucket := cmp.Or(c.bucket, new(c.settings())).Bucket
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
 		cfg := repair.Config{Catalog: cat, Store: store, Bucket: bucket, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss, Topics: c.Topic, Logger: log}
+		cfg.AcceptRevivedKeys = c.AcceptRevivedKeys
 		if c.Depth == check.Names || len(c.Object) > 0 {
 			cfg.Reads = func(object string) bool { return slices.Contains(c.Object, object) }
 		}

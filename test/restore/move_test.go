@@ -91,5 +91,11 @@ func TestACopyOfTheBucketIsUsedOnlyAfterAMoveThatFindsEveryObject(t *testing.T) 
 		harness.Must(t, err, c.Store().Put(ctx, object.Name, must(copied.Get(ctx, object.Name, objstore.Whole))))
 	}
 	harness.Output(t, tool(c, "move"))
+
+	// Now the catalog knows of no original that could be marked.
+	if said, err := tool(c, "move").CombinedOutput(); err == nil || !strings.Contains(string(said), "--old-bucket-gone") {
+		t.Fatalf("a move that marked no original ended with %v: %s", err, said)
+	}
+	harness.Output(t, tool(c, "move", "--old-bucket-gone"))
 	c.Run("check", "--depth", "files")
 }

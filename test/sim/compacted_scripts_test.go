@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // A ledger is a compacted topic of one partition, on a cluster of its own.
@@ -225,14 +226,19 @@ func repairAnEarlierFile(t *testing.T, withMap bool) {
 		l.write("a b=2")
 		l.expect(2*time.Minute, "2:c=1 4:b=2")
 
-		for _, object := range l.store.Objects("") {
-			if _, isMap := index.FileOfHoleMap(object.Name); isMap && !withMap {
-				must(0, l.store.Memory.Delete(l.t.Context(), object.Name))
-			}
+		if !withMap {
+			l.loseHoleMaps()
 		}
-		must(0, l.store.Memory.Delete(l.t.Context(), l.files()[0].Object))
-		if report := must(repair.Run(l.t.Context(), repair.Config{Catalog: l.catalog, Store: l.store, Bucket: bucket})); len(report.Lost) > 0 {
+		lost := l.files()[0].Object
+		data := must(l.store.Memory.Get(l.t.Context(), lost, objstore.Whole))
+		must(0, l.store.Memory.Delete(l.t.Context(), lost))
+		switch report := l.repairWith(repair.Config{}); {
+		case withMap && len(report.Lost) > 0:
 			l.t.Errorf("the repair has lost %v", report.Lost)
+		case !withMap && (len(report.Lost) != 1 || !report.Lost[0].Withheld || l.files()[0].Object != lost):
+			l.t.Errorf("the repair did not leave the file to the operator:\n%s", report.Summary())
+		case !withMap:
+			must(0, l.store.Memory.Put(l.t.Context(), lost, data)) // as from a version of the bucket
 		}
 		l.expect(2*time.Minute, "2:c=1 4:b=2")
 	})

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,11 +16,10 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // deleteAfterARestoreAndRepair deletes a key whose value is in a kept file, and loses the compacted file.
-func (l *ledger) deleteAfterARestoreAndRepair(withMap bool) *repair.Report {
+func (l *ledger) deleteAfterARestoreAndLose(withMap bool) {
 	l.write("a=1 b=1 c=1")
 	time.Sleep(time.Minute)
 	l.loseAndRestoreCatalog()
@@ -36,22 +35,34 @@ func (l *ledger) deleteAfterARestoreAndRepair(withMap bool) *repair.Report {
 	if !withMap {
 		must(0, l.store.Memory.Delete(l.t.Context(), index.HoleMapName(lost.Object)))
 	}
-	return must(repair.Run(l.t.Context(), repair.Config{Catalog: l.catalog, Store: l.store, Bucket: bucket, AcceptLoss: true}))
 }
 
-func TestARepairUsesAKeptFileWhileTheTombstonesAfterItAreInTheBucket(t *testing.T) {
+func (l *ledger) repairWith(cfg repair.Config) *repair.Report {
+	cfg.Catalog = l.catalog
+	cfg.Store = l.store
+	cfg.Bucket = bucket
+	return must(repair.Run(l.t.Context(), cfg))
+}
+
+func TestARepairWithoutAHoleMapTakesOlderRowsOnlyIfRevivedKeysAreAccepted(t *testing.T) {
 	withLedger(t, 10*time.Minute, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
-		if report := l.deleteAfterARestoreAndRepair(false); len(report.Lost) > 0 {
+		l.deleteAfterARestoreAndLose(false)
+		if summary := l.repairWith(repair.Config{}).Summary(); !strings.Contains(summary, "--accept-revived-keys") {
+			l.t.Error(summary)
+		}
+		if report := l.repairWith(repair.Config{AcceptRevivedKeys: true}); report.Violations > 0 || len(report.Lost) > 0 {
 			l.t.Error(report.Summary())
 		}
-		l.expect(2*time.Minute, "2:c=1 4:b=2")
+		l.write("a d=1")
+		l.expect(6*time.Minute, "2:c=1 4:b=2 6:d=1")
 	})
 }
 
 // With a grace period of a second, no object has the tombstone any more. Only the kept file has the live key.
 func TestARepairBringsNoDeletedKeyBack(t *testing.T) {
 	withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
-		report := l.deleteAfterARestoreAndRepair(true)
+		l.deleteAfterARestoreAndLose(true)
+		report := l.repairWith(repair.Config{AcceptLoss: true})
 		want := "2:c=1 4:b=2 5:d=1"
 		for _, lost := range report.Lost {
 			if lost.First != 4 || lost.End != 5 {
@@ -65,33 +76,63 @@ func TestARepairBringsNoDeletedKeyBack(t *testing.T) {
 }
 
 func TestARestoreFromAnOldFileBringsNoDeletedKeyBack(t *testing.T) {
-	withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
-		ctx := l.t.Context()
-		l.write("a=1 b=1 c=1")
-		time.Sleep(time.Minute)
-		l.loseAndRestoreCatalog()
-		file := must(backup.Take(ctx, l.catalog))
-		l.skip(time.Hour)
-		l.write("a b=2")
-		l.expect(4*time.Minute, "2:c=1 4:b=2")
+	for _, withMaps := range []bool{true, false} {
+		withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
+			ctx := l.t.Context()
+			l.write("a=1 b=1 c=1")
+			time.Sleep(time.Minute)
+			l.loseAndRestoreCatalog()
+			file := must(backup.Take(ctx, l.catalog))
+			l.skip(time.Hour)
+			l.write("a b=2")
+			l.expect(4*time.Minute, "2:c=1 4:b=2")
 
-		l.restoreFromFile(file)
-		l.restartAll(l.nodes)
-		l.expect(2*time.Minute, "2:c=1 4:b=2")
+			if !withMaps {
+				l.end()
+				l.loseHoleMaps()
+			}
+			l.restoreFromFile(file)
+			l.restartAll(l.nodes)
+			l.expect(2*time.Minute, "2:c=1 4:b=2")
+		})
+	}
+}
+
+func (l *ledger) loseHoleMaps() {
+	for _, object := range l.store.Objects("") {
+		if _, isMap := index.FileOfHoleMap(object.Name); isMap {
+			must(0, l.store.Memory.Delete(l.t.Context(), object.Name))
+		}
+	}
+}
+
+func TestAMoveFindsThatACopyLacksHoleMaps(t *testing.T) {
+	withLedger(t, time.Second, nil, func(l *ledger) {
+		l.write("a=1 b=1 a=2")
+		l.expect(4*time.Minute, "1:b=1 2:a=2")
+		l.end()
+		if missing := must(backup.MissingHoleMaps(l.t.Context(), l.catalog, l.store)); len(missing) > 0 {
+			l.t.Errorf("a whole bucket lacks %v", missing)
+		}
+		l.loseHoleMaps()
+		want := []string{index.HoleMapName(l.files()[0].Object)}
+		if missing := must(backup.MissingHoleMaps(l.t.Context(), l.catalog, l.store)); !slices.Equal(missing, want) {
+			l.t.Errorf("it lacks %v, want %v", missing, want)
+		}
 	})
 }
 
 func TestARepairWithoutAHoleMapBringsNoDeletedKeyBack(t *testing.T) {
 	withLedger(t, time.Second, topic.Config{topic.DeleteRetentionMs: "0"}, func(l *ledger) {
-		l.deleteAfterARestoreAndRepair(false)
+		l.deleteAfterARestoreAndLose(false)
+		l.repairWith(repair.Config{AcceptLoss: true})
+		l.write("d=1") // the repair may leave no other event
 		time.Sleep(2 * time.Minute)
 		client := l.newClient(kgo.ConsumeTopics(ledgerTopic))
 		defer client.Close()
-		var verdict error
 		if first := client.PollFetches(l.t.Context()).Records()[0]; first.Offset == 0 {
-			verdict = fmt.Errorf("key %s is back", first.Key)
+			l.t.Errorf("key %s is back", first.Key)
 		}
-		knownbug.Shows(l.t, verdict)
 	})
 }
 

@@ -52,6 +52,8 @@ type Loss struct {
 	End       record.Offset `json:"end"`
 	Object    string        `json:"object"`
 	Accepted  bool          `json:"accepted"` // they are a hole now
+	// Withheld says that other objects have rows here, and that some of those may be of deleted keys.
+	Withheld bool `json:"withheld,omitempty"`
 
 	// earlierHoles counts the offsets that were holes already, here or in the
 	// object's later losses in this partition.
@@ -164,6 +166,9 @@ func (r *Report) Summary() string {
 	fmt.Fprintf(&b, "violations  %d\n", r.Violations)
 	if slices.ContainsFunc(r.Lost, func(l Loss) bool { return !l.Accepted }) {
 		b.WriteString("Put the objects back if the bucket has versions or a replica. Otherwise --accept-loss makes their offsets a hole.\n")
+	}
+	if slices.ContainsFunc(r.Lost, func(l Loss) bool { return l.Withheld && !l.Accepted }) {
+		b.WriteString("Older objects have rows of a compacted file whose hole map is lost too. --accept-revived-keys takes them, though deleted keys may then come back.\n")
 	}
 	if slices.ContainsFunc(r.LostProducers, func(l ProducerLoss) bool { return !l.Accepted }) {
 		b.WriteString("--accept-loss lets those producers go on. A batch that was stored but not acknowledged may then be stored twice.\n")

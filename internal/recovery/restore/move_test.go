@@ -12,7 +12,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func (w *world) copyObjects(from, to *objstore.Memory) {
@@ -74,16 +73,21 @@ func TestARestoreFromACopyWithAnotherNameHasItsTablesAtOnce(t *testing.T) {
 	})
 }
 
-// Such an original is, to the last byte, the bucket of a cluster that was stopped and never moved.
-func TestARestoreRefusesAnOriginalThatTheMoveCouldNotReach(t *testing.T) {
+// Such an original is, to the last byte, the bucket of a cluster that was never moved. So the copy must get no event.
+func TestNoNodeStartsOnACopyWhileTheOriginalIsNotMarked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		w.copyAndMove(w.copyBucket(), objstore.NewMemory(), tabletest.Bucket)
-
-		var verdict error
-		if _, err := Run(w.ctx, w.config(catalog.NewMemory())); err == nil {
-			verdict = errors.New("the restore has taken the original")
+		copied := w.copyBucket()
+		err := backup.Move(w.ctx, must(backup.Visit(w.ctx, w.Catalog, copied)), backup.MoveConfig{
+			Store: copied, Bucket: tabletest.Bucket, Logger: quiet,
+			Find:   func(context.Context) error { return nil },
+			Retire: func(context.Context, cluster.Move) error { return objstore.ErrInjected },
+		})
+		if !errors.Is(err, objstore.ErrInjected) {
+			t.Errorf("the move ended with %v", err)
 		}
-		knownbug.Shows(t, verdict)
+		if err := must(backup.Visit(w.ctx, w.Catalog, copied)).VerifyAddress(w.ctx); !errors.Is(err, cluster.ErrUnknownAddress) {
+			t.Errorf("a node on the copy gets %v", err)
+		}
 	})
 }
