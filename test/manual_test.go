@@ -127,7 +127,7 @@ func TestTheReferenceHasEveryMetricThatNodesExportOrTheManualNames(t *testing.T)
 				t.Errorf("a %s exports %s, which docs/reference/metrics.md lacks", role, name)
 			}
 		}
-		if exported == 0 && role != up.Catalog { // an outside etcd has none of Tarn's
+		if exported == 0 {
 			t.Errorf("a %s exports no metric", role)
 		}
 	}

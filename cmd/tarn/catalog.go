@@ -5,8 +5,10 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"os"
 
 	member "github.com/tarnhq/tarn/internal/node/catalogserver"
+	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/internal/node/heap"
 )
 
@@ -19,7 +21,32 @@ type catalogCmd struct {
 	Admin      string            `default:"127.0.0.1:9642" help:"Address for metrics, health, profiles and the recovery override."`
 	QuotaMib   int64             `default:"8192" help:"Size of the database, in MiB, at which writes are refused."`
 
+	importFlags
 	secureFlags
+}
+
+// importFlags move a cluster out of an outside etcd.
+type importFlags struct {
+	ImportEtcd   []string `group:"Import" placeholder:"HOST:PORT" help:"Start a new catalog with the cluster that this outside etcd holds, and seal it there. Give it to every member. A user and password come from TARN_CATALOG_USER and TARN_CATALOG_PASSWORD."`
+	ImportPrefix string   `group:"Import" default:"/tarn/" help:"That cluster's --catalog-prefix, which it keeps."`
+	ImportCert   string   `group:"Import" type:"path" placeholder:"FILE" help:"Certificate to show to that etcd. Default: --tls-cert."`
+	ImportKey    string   `group:"Import" type:"path" placeholder:"FILE" help:"That certificate's key."`
+	ImportCA     string   `name:"import-ca" group:"Import" type:"path" placeholder:"FILE" help:"That etcd's authorities. Default: --tls-ca."`
+}
+
+// outside returns nil if there is nothing to import.
+func (f importFlags) outside(log *slog.Logger, node *certs.Source) (*member.Import, error) {
+	if len(f.ImportEtcd) == 0 {
+		return nil, nil
+	}
+	outside := &member.Import{
+		Endpoints: f.ImportEtcd, Prefix: f.ImportPrefix, User: os.Getenv(etcdUserVariable), Password: os.Getenv(etcdPasswordVariable),
+	}
+	source, err := catalogFlags{CatalogCert: f.ImportCert, CatalogKey: f.ImportKey, CatalogCA: f.ImportCA}.tls(log, node)
+	if source != nil {
+		outside.TLS = source.Client
+	}
+	return outside, err
 }
 
 func (c *catalogCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -30,9 +57,13 @@ func (c *catalogCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer adm.Close()
+	outside, err := c.outside(log, source)
+	if err != nil {
+		return err
+	}
 	m, err := member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Listen: c.Listen, PeerListen: c.PeerListen, Members: c.Members, TLS: source,
-		QuotaBytes: c.QuotaMib << 20, Logger: log, Registerer: adm.Registry,
+		QuotaBytes: c.QuotaMib << 20, Import: outside, Logger: log, Registerer: adm.Registry,
 	})
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@
 // Four variables change it. TARN_TEST_RACE=1 builds the nodes with the race
 // detector, TARN_TEST_BINARY names a program to use in place of building one,
 // TARN_TEST_KEEP=1 keeps the folder of a test that fails, and
-// TARN_TEST_OUTSIDE=moto,etcd runs every cluster on outside servers: see WithOutside.
+// TARN_TEST_OUTSIDE=moto runs every cluster on an outside store: see WithOutside.
 package harness
 
 import (

@@ -11,9 +11,8 @@ import (
 	"github.com/tarnhq/tarn/test/tier"
 )
 
-// The faults leave out lost disks, which etcd by itself does not survive, and
-// the death of moto, which keeps its objects in memory.
-func TestEveryPromiseHoldsUnderFaultsOnMotoAndStandAloneEtcd(t *testing.T) {
+// The faults leave out the death of moto, which keeps its objects in memory.
+func TestEveryPromiseHoldsUnderFaultsOnMoto(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()
 	binary := harness.Binary(t)
@@ -21,7 +20,7 @@ func TestEveryPromiseHoldsUnderFaultsOnMotoAndStandAloneEtcd(t *testing.T) {
 	report, err := chaos.Run(t.Context(), chaos.Config{
 		Cluster: harness.WithOutside(t, up.Config{
 			Binary: binary, Dir: t.TempDir(), FreePorts: true, Brokers: 3, Compactors: 2, Catalogs: 3, Grace: 10 * time.Second,
-		}, "moto,etcd"),
+		}, "moto"),
 		Load: load.Config{Rate: 300, Producers: 10, Partitions: 100, Duration: 30 * time.Second, Seed: 1},
 		Kinds: []chaos.Kind{
 			"kill", "drain", "pause", "kill-role", "kill-all", "isolate", "mute", "deafen", "split-catalog", "no-catalog", "no-store", "lost-replies",

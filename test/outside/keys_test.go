@@ -128,7 +128,7 @@ func TestAClusterNeedsNoMoreThanThePolicyOfTheGuide(t *testing.T) {
 	a := openAccount(t)
 	t.Setenv("AWS_CONFIG_FILE", a.profile(t))
 	c := harness.Start(t, harness.Options{
-		Brokers: 1, Compactors: 1, Grace: 4 * time.Second, Bucket: a.bucket, Etcd: true, Secure: true,
+		Brokers: 1, Compactors: 1, Grace: 4 * time.Second, Bucket: a.bucket, Secure: true,
 		Flags: map[up.Role][]string{up.Broker: {"--engine-role", roles + "tarn-reader"}},
 	})
 	feed := c.Feed("orders", 3)

@@ -1,5 +1,5 @@
-// Package outside runs Tarn on servers that others wrote: moto for S3, and etcd's
-// own program. `make test-all` does the same for most other end-to-end tests.
+// Package outside runs Tarn on servers that others wrote: moto for S3, and etcd's own
+// program, which is refused. `make test-all` runs most other end-to-end tests on such a store too.
 package outside
 
 import (
@@ -12,8 +12,8 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// expectAll checks the stream, the table and the bucket against what feed had acknowledged.
-func expectAll(t *testing.T, c *harness.Cluster, feed *harness.Feed, topic string) {
+// expectTable waits until the table has what feed had acknowledged.
+func expectTable(t *testing.T, c *harness.Cluster, feed *harness.Feed, topic string) {
 	t.Helper()
 	ends, want := feed.Acked()
 	var table harness.Contents
@@ -23,10 +23,20 @@ func expectAll(t *testing.T, c *harness.Cluster, feed *harness.Feed, topic strin
 		}
 		return table.Covers(ends)
 	})
+	if table.Digest != want {
+		t.Errorf("%v were acknowledged, but the table has %v", want, table.Digest)
+	}
+}
+
+// expectAll checks the stream, the table and the bucket against what feed had acknowledged.
+func expectAll(t *testing.T, c *harness.Cluster, feed *harness.Feed, topic string) {
+	t.Helper()
+	expectTable(t, c, feed, topic)
+	_, want := feed.Acked()
 	var stream harness.Digest
 	c.Stream(topic, func(r *kgo.Record) { stream.Add(r) })
-	if stream != want || table.Digest != want {
-		t.Errorf("%v were acknowledged, but the stream has %v and the table %v", want, stream, table.Digest)
+	if stream != want {
+		t.Errorf("%v were acknowledged, but the stream has %v", want, stream)
 	}
 	_, err := c.Check()
 	harness.Must(t, err)

@@ -196,12 +196,6 @@ func TestNoEventIsLostWhenTheCatalogIsPutBackUnderLoad(t *testing.T) {
 	}
 }
 
-func TestNoEventIsLostWhenAnOutsideEtcdIsPutBackUnderLoad(t *testing.T) {
-	tier.Outside(t)
-	t.Parallel()
-	putBack{Options: harness.Options{Etcd: true}, unrecorded: true, paused: []string{"broker-0"}, killed: []string{"broker-1"}}.run(t)
-}
-
 func (p putBack) run(t *testing.T) {
 	t.Helper()
 	dam := &imageDam{t: t}
@@ -217,7 +211,6 @@ func (p putBack) run(t *testing.T) {
 	if p.unrecorded {
 		openDam = dam.shutUntil(cat)
 	}
-	pausedAt := time.Now()
 	for _, name := range p.paused {
 		c.Pause(name)
 	}
@@ -227,10 +220,6 @@ func (p putBack) run(t *testing.T) {
 	harness.Must(t, os.CopyFS(copied, os.DirFS(dir)))
 	c.Resume("catalog-0")
 	w.awaitAcks()
-	// Only its silence tells a paused node that an outside etcd may have been put back.
-	for p.Etcd && time.Since(pausedAt) < 3*time.Second {
-		w.awaitAcks()
-	}
 
 	for _, name := range append(p.killed, "catalog-0") {
 		c.Kill(name)

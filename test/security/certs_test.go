@@ -49,7 +49,6 @@ func awaitServed(t *testing.T, c *harness.Cluster, ca, node certs.Pair) {
 func TestCertificatesAndTheCAChangeUnderTraffic(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	needOwnCatalog(t)
 	c := harness.Start(t, harness.Options{Secure: true, Compactors: 1, Catalogs: 3, Stores: 2})
 	s, oldCA := c.Info().Security, authorityOf(c)
 	oldNode := certs.Pair{Cert: must(os.ReadFile(s.NodeCert)), Key: must(os.ReadFile(s.NodeKey))}

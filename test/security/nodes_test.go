@@ -80,15 +80,8 @@ func opensCatalog(t *testing.T, c *harness.Cluster, holder *certs.Source, member
 	return opened
 }
 
-func needOwnCatalog(t *testing.T) {
-	if strings.Contains(os.Getenv("TARN_TEST_OUTSIDE"), "etcd") {
-		t.Skip("this is about Tarn's own catalog members")
-	}
-}
-
 func TestOnlyANodesCertificateOpensTheCatalog(t *testing.T) {
 	t.Parallel()
-	needOwnCatalog(t)
 	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1})
 	ca, member := authorityOf(c), c.Node("catalog-0")
 	if opened := opensCatalog(t, c, holderOf(t, c, must(ca.Issue(certs.NodeName))), member); len(opened) != 4 {
@@ -258,7 +251,6 @@ func TestDeletedAdminStaysDeletedUntilRescued(t *testing.T) {
 
 func TestOpenClusterCanBeSecuredWithItsData(t *testing.T) {
 	t.Parallel()
-	needOwnCatalog(t)
 	harness.Admit(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Patience)
 	defer cancel()
@@ -290,7 +282,6 @@ func TestOpenClusterCanBeSecuredWithItsData(t *testing.T) {
 
 func TestStrangersNeitherFillNorHoldTheCatalogsPorts(t *testing.T) {
 	t.Parallel()
-	needOwnCatalog(t)
 	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1, StoreProfile: "none"})
 	member := c.Node("catalog-0")
 	var strangers sync.WaitGroup

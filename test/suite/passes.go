@@ -63,11 +63,11 @@ var allPasses = []pass{
 	{name: "planted", takes: packages("test/planted")},
 	// The same tests on servers that others wrote. moto is the more faithful, and too slow for three packages.
 	{
-		name: "moto", tools: true, skips: notOutside, env: []string{"TARN_TEST_OUTSIDE=moto,etcd"},
+		name: "moto", tools: true, skips: notOutside, env: []string{"TARN_TEST_OUTSIDE=moto"},
 		takes: packages("test", "test/folding", "test/groups", "test/interop", "test/protocol", "test/restore", "test/sql", "test/stream"),
 	},
 	{
-		name: "gofakes3", tools: true, skips: notOutside, env: []string{"TARN_TEST_OUTSIDE=gofakes3,etcd"},
+		name: "gofakes3", tools: true, skips: notOutside, env: []string{"TARN_TEST_OUTSIDE=gofakes3"},
 		takes: packages("test/clients", "test/schemas", "test/upkeep"),
 	},
 }

@@ -49,6 +49,7 @@ const (
 	actWait    action = iota
 	actAdvance        // move the disk to the next stage of founding
 	actFound          // start the log of a new cluster
+	actImport         // fill the disk from an outside etcd
 	actKeep           // start from the member's own log
 	actCopy           // start from a copy of the donor's
 )
@@ -160,6 +161,10 @@ func found(self report, all []report, cluster string) step {
 	switch behind := below(self.Stage, all); {
 	case len(behind) > 0:
 		return waitToFound("founding a new catalog: waiting for %s", list(behind))
+	case self.Stage == stageFounded && isImported(cluster) && self.Name != all[0].Name:
+		return waitToFound("waiting for %s to import the cluster from the outside etcd", all[0].Name)
+	case self.Stage == stageFounded && isImported(cluster):
+		return step{action: actImport, cluster: cluster}
 	case self.Stage == stageFounded:
 		return step{action: actFound, cluster: cluster}
 	case cluster == "" && self.Name != all[0].Name:

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
+	store "github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // renewTimeout bounds one try at the write. A leader may be replaced while it is on its way.
@@ -24,27 +25,37 @@ const renewTimeout = 2 * time.Second
 // But every member has had to restart for that, and none can have found another that was serving. So
 // such a member first rewrites each cluster's incarnation, which every read and commit of a node looks at.
 //
-// Raft gives a member that has joined a serving one that write, or a later one.
+// Raft gives a member that has joined a serving one that write, or a later one. But the first releases
+// wrote none, and nodes refuse a catalog without one. So it writes that of the default prefix if it must.
 func (m *Member) openToClients(ctx context.Context, etcd *server, joinedServing bool) error {
 	select {
 	case <-etcd.ReadyNotify():
 	case <-ctx.Done():
 		return nil
 	}
-	if !joinedServing {
-		prefixes, err := database{etcd.Backend()}.clusterPrefixes()
-		if err != nil {
-			return fmt.Errorf("finding the clusters in the database: %w", err)
-		}
-		retry := backoff.Backoff{Min: 20 * time.Millisecond, Max: 400 * time.Millisecond}
-		for renewIncarnations(ctx, etcd, prefixes) != nil {
-			if retry.Wait(ctx) != nil {
-				return nil
-			}
+	prefixes, err := prefixesToRenew(ctx, etcd, joinedServing)
+	if err != nil {
+		return fmt.Errorf("finding the clusters in the database: %w", err)
+	}
+	retry := backoff.Backoff{Min: 20 * time.Millisecond, Max: 400 * time.Millisecond}
+	for len(prefixes) > 0 && renewIncarnations(ctx, etcd, prefixes) != nil {
+		if retry.Wait(ctx) != nil {
+			return nil
 		}
 	}
 	close(etcd.open)
 	return nil
+}
+
+func prefixesToRenew(ctx context.Context, etcd *server, joinedServing bool) ([]string, error) {
+	if !joinedServing {
+		return database{etcd.Backend()}.clusterPrefixes()
+	}
+	stored, err := etcd.Range(ctx, &pb.RangeRequest{Key: []byte(store.DefaultPrefix + tarn.IncarnationKey), Serializable: true})
+	if err != nil || len(stored.Kvs) > 0 {
+		return nil, err
+	}
+	return []string{store.DefaultPrefix}, nil
 }
 
 func renewIncarnations(ctx context.Context, etcd *server, prefixes []string) error {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
+	store "github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 func TestDisksThatArePutBackNeverShowAnIncarnationTwice(t *testing.T) {
@@ -59,5 +60,20 @@ func TestRestartingMembersOneByOneKeepsTheIncarnation(t *testing.T) {
 	}
 	if after := c.get(tarn.IncarnationKey).Value; !bytes.Equal(before, after) {
 		t.Errorf("%s has become %s", before, after)
+	}
+}
+
+// Nodes would take such a catalog for an outside etcd.
+func TestAnEarlierReleasesCatalogGetsAnIncarnationFromItsFirstNewMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.commit(store.Txn{Then: []store.Op{store.Delete(store.Key(tarn.IncarnationKey))}})
+	p := c.members[0]
+	c.kill(p)
+	c.put("k", nil) // so the other two have a leader
+	c.start(p)
+	c.awaitReady(p)
+	if c.get(tarn.IncarnationKey).Revision == 0 {
+		t.Error("the catalog has no incarnation")
 	}
 }

@@ -2,7 +2,6 @@ package catalogserver
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -17,6 +16,8 @@ const (
 	// A usual one becomes a warning only when it is repeated.
 	quietWait  = 3 * time.Second
 	repeatWait = 30 * time.Second
+	// importRetry spaces the tries at an import, each of which reads the whole cluster.
+	importRetry = 2 * time.Second
 )
 
 // recover returns, with the name of the cluster, once the disk covers all that
@@ -30,10 +31,13 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 		if err != nil {
 			return "", err
 		}
+		if err := m.checkImport(next); err != nil {
+			return "", err
+		}
 		switch next.action {
 		case actAdvance:
 			if next.cluster == "" {
-				next.cluster = strings.ToLower(rand.Text()[:12])
+				next.cluster = m.drawName()
 			}
 			if err := m.disk.advance(next.cluster); err != nil {
 				return "", err
@@ -44,6 +48,20 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 		case actFound:
 			m.log.Info("founding a new catalog", "catalog", next.cluster)
 			return next.cluster, m.disk.clearLog()
+		case actImport:
+			m.waiting.Store(new("importing the cluster from the outside etcd"))
+			if err := m.importCluster(ctx, next.cluster); err != nil {
+				next = wait("could not import from the outside etcd: %v", errors.Join(err, os.RemoveAll(m.disk.incoming())))
+				m.waiting.Store(&next.reason)
+				_ = backoff.Sleep(ctx, importRetry) // the wait below returns the error
+				break
+			}
+			if err := m.disk.install(); err != nil {
+				return "", err
+			}
+			m.own = nil
+			m.evidence.Store(nil)
+			continue
 		case actKeep:
 			m.log.Info("recovered: this member's log is the freshest")
 			m.post.expect(m.own.records())

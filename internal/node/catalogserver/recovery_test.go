@@ -74,7 +74,7 @@ func (l lag) wantWaitingForA(waiting ...*process) {
 	}
 }
 
-// This shows that the scenario has teeth. An outside etcd restarts in just this way.
+// This shows that the scenario has teeth. Stock etcd restarts in just this way, which is why nodes refuse it.
 func TestWithoutRecoveryAnOldDiskLosesAnAcknowledgedWrite(t *testing.T) {
 	l := newLag(t)
 	l.putBack()
@@ -83,11 +83,9 @@ func TestWithoutRecoveryAnOldDiskLosesAnAcknowledgedWrite(t *testing.T) {
 	if l.get("early").Revision == 0 {
 		t.Fatal("expected b and c to elect a leader that has the early write")
 	}
-	var verdict error
-	if l.get("x").Revision == 0 {
-		verdict = errors.New("b and c have elected a leader that lacks x")
+	if l.get("x").Revision != 0 {
+		t.Error("expected that leader to lack x")
 	}
-	knownbug.Shows(t, verdict)
 }
 
 func TestAWriteSurvivesWhenOneOfItsTwoDisksIsLost(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -15,17 +14,17 @@ import (
 // one would take them for its own, and a restore of it would delete them.
 var ErrOverlap = fmt.Errorf("one cluster's prefix lies among the keys of another; check --catalog-prefix: %w", cluster.ErrMismatch)
 
-// outsideTimeout bounds a look outside the cluster's own prefix.
-const outsideTimeout = 5 * time.Second
-
 // A shared catalog is one prefix of an etcd.
 type shared interface {
 	Prefix() string
 	Under(prefix string) catalog.Reader
 }
 
-// CheckPlace returns ErrOverlap if a catalog holds no cluster yet, and is no place for one.
+// CheckPlace returns ErrOutsideEtcd, or ErrOverlap if a catalog holds no cluster yet and is no place for one.
 func CheckPlace(ctx context.Context, cat catalog.Reader) error {
+	if err := CheckOwnCatalog(ctx, cat); err != nil {
+		return err
+	}
 	identity, err := catalog.Get(ctx, cat, cluster.IdentityKey)
 	if err != nil || identity.Revision != 0 {
 		return err
@@ -47,11 +46,8 @@ func checkOutside(ctx context.Context, etcd shared) error {
 		if !within(OwnKeys(), rest+cluster.IdentityKey) {
 			continue
 		}
-		looking, cancel := context.WithTimeout(ctx, outsideTimeout)
-		identity, err := catalog.Get(looking, etcd.Under(outer), cluster.IdentityKey)
-		cancel()
-		// Any other error is a refusal: etcd's user may have no rights out there.
-		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		identity, err := catalog.Get(ctx, etcd.Under(outer), cluster.IdentityKey)
+		if err != nil {
 			return err
 		}
 		if identity.Revision != 0 {

@@ -264,20 +264,6 @@ def play(scene):
     os._exit(2 if problems is None else 1 if problems else 0)
 
 
-def start_etcd(member, *flags):
-    """Runs a stock etcd in a member's place."""
-    url = "http://" + member.listen
-    peer = member.peer = getattr(member, "peer", None) or "http://" + address()
-    with open(member.log, "a") as log:
-        member.process = subprocess.Popen([
-            os.path.abspath(".tools/bin/etcd"), "--data-dir", member.dir, "--listen-client-urls", url, "--advertise-client-urls", url,
-            "--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster", "default=" + peer,
-            "--auto-compaction-mode=periodic", "--auto-compaction-retention=15s", *flags], stdout=log, stderr=log)
-    if not until(lambda: http("GET", url + "/readyz", timeout=1)[0] == 200, 30):
-        raise Unplayable("etcd does not start")
-    return url
-
-
 def batch(*values, key=None):
     return wire.encode_batch([wire.Record(key, v and v.encode(), [], int(time.time() * 1000)) for v in values])
 

@@ -1,7 +1,0 @@
-package openbugs
-
-import "testing"
-
-func TestConsumersAndDeletionsGoOnWhenAnOutsideEtcdIsFull(t *testing.T) {
-	play(t, "operator/full_etcd_groups.py")
-}
