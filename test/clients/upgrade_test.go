@@ -26,6 +26,7 @@ func TestClientsCarryOnThroughAnUpgrade(t *testing.T) {
 		t.Run(client.name, func(t *testing.T) {
 			t.Parallel()
 			c := harness.Start(t, harness.Options{Release: "ed0a052", Brokers: 2})
+			c.UpgradeCatalog()
 			c.CreateTopic(topic, partitions)
 			brokers := strings.Join(c.Info().Kafka, ",")
 			producer, consumer := start(t, client.command, "produce", brokers, topic), start(t, client.command, "consume", brokers, topic)

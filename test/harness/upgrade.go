@@ -33,6 +33,15 @@ func (c *Cluster) Install(nodes ...string) {
 // Uninstall undoes Install.
 func (c *Cluster) Uninstall(node string) { c.earlier.replaced.Delete(node) }
 
+// UpgradeCatalog restarts the catalog's members on this release, one at a time. `tarn upgrade` demands that.
+func (c *Cluster) UpgradeCatalog() {
+	c.t.Helper()
+	for _, node := range c.Info().Role(up.Catalog) {
+		c.Install(node.Name)
+		c.Restart(node.Name)
+	}
+}
+
 // Upgrade takes a cluster of Options.Release to this release, as docs/operate/upgrading.md says.
 // Brokers and compactors that were killed stay so.
 func (c *Cluster) Upgrade() {
@@ -40,9 +49,7 @@ func (c *Cluster) Upgrade() {
 	for _, node := range c.Info().Nodes {
 		c.Install(node.Name)
 	}
-	for _, node := range c.Info().Role(up.Catalog) {
-		c.Restart(node.Name)
-	}
+	c.UpgradeCatalog()
 	running := slices.DeleteFunc(slices.Concat(c.Info().Role(up.Broker), c.Info().Role(up.Compactor)), func(node up.Node) bool {
 		return c.Up.Signal(node.Name, syscall.Signal(0)) != nil
 	})

@@ -150,6 +150,7 @@ func TestAnEarlierReleasesNodesNeitherCommitNorAcknowledgeAfterTheUpgrade(t *tes
 	for _, release := range runnable {
 		t.Run(release, func(t *testing.T) {
 			c := harness.Start(t, harness.Options{Release: release, Brokers: 1, Compactors: 1, StoreProfile: "none"})
+			c.UpgradeCatalog()
 			c.CreateTopic("orders", 1)
 			producer, groups := c.Client(), kadm.NewClient(c.Client())
 			produce := func(ctx context.Context) error {
@@ -290,6 +291,7 @@ func TestRowsThatLevelOneHasKeptBelowADeleteRecordsStayInTheTable(t *testing.T) 
 func TestAnOperatorCanKeepTheIDThatClientsKnow(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Release: "ea5e78b", Brokers: 1, StoreProfile: "none"})
+	c.UpgradeCatalog()
 	id := func() string { return must(kadm.NewClient(c.Client()).BrokerMetadata(t.Context())).Cluster }
 	before := id()
 	c.Install("broker-0")

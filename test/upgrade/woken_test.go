@@ -19,6 +19,7 @@ func TestAnEarlierReleasesBrokerCallsNoPartitionEmptyAfterTheUpgrade(t *testing.
 	for _, release := range runnable {
 		t.Run(release, func(t *testing.T) {
 			c := harness.Start(t, harness.Options{Release: release, Brokers: 1, StoreProfile: "none"})
+			c.UpgradeCatalog()
 			c.CreateTopic("orders", 1)
 			harness.Must(t, c.Client().ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: []byte("v")}).FirstErr())
 			c.Kill("broker-0") // so that it forgets the end
@@ -34,6 +35,7 @@ func TestAnEarlierReleasesBrokerCallsNoPartitionEmptyAfterTheUpgrade(t *testing.
 func TestAnEarlierReleasesBrokerDeniesNoFirstEventFromAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Release: "ed0a052", Brokers: 2, StoreProfile: "none"})
+	c.UpgradeCatalog()
 	c.CreateTopic("orders", 1)
 	c.Kill("broker-0") // so that it surely knows the topic
 	c.Restart("broker-0")
