@@ -1,5 +1,7 @@
 # Keeping the order of a producer that has no sequence numbers
 
+Replaced by [one writer for each lane](one-writer-for-each-lane.md).
+
 **The problem.** Kafka keeps the order of a Java producer with `enable.idempotence=false` and `retries=0`, because a partition's old leader refuses
 what is still in flight. In Tarn both brokers took the batches, and a later one could be committed first, with no fault and no error. It happens whenever
 such a client learns of a move, which may be five minutes after the move itself. On `0abc5be`, `TestJavaWithoutIdempotenceOrRetriesKeepsItsOrderAsBrokersComeAndGo` found event 7,853 behind 8,085.

@@ -224,26 +224,6 @@ func TestAConnectionThatIsKeptForItsUnheardEventsCarriesOutNothingStale(t *testi
 	}
 }
 
-// sentAfter returns how early the Writer is told that a client's batch may have been sent.
-func (f *fixture) sentAfter(c *client) (told time.Time) {
-	f.log.pause()
-	defer f.log.resume()
-	c.send(f.produce(batchOf("x")))
-	f.await("it is submitted", func() bool { return f.log.holding() == 1 })
-	f.log.locked(func() { told = f.log.held[0].SentAfter })
-	return told
-}
-
-func TestTheWriterIsToldHowEarlyAProduceMayHaveBeenSent(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	c := f.dial()
-	ask[*kmsg.MetadataResponse](c, metadataFor(12, "t"))
-	sent := time.Now()
-	told := f.sentAfter(c)
-	expect(t, "the moment is given, and precedes the sending", !told.IsZero() && !told.After(sent), true)
-}
-
 // Its three retries are 100 ms apart, so the first after a known lapse must not be refused for it.
 func TestASaramaWithItsOwnClientIDIsNotRefusedForHavingWaited(t *testing.T) {
 	t.Parallel()
@@ -263,7 +243,7 @@ func TestASaramaWithItsOwnClientIDIsNotRefusedForHavingWaited(t *testing.T) {
 				c.expectClosed()
 				c = f.dialAs("an-application")
 			}
-			expect(t, "a lapse since it was sent", f.cfg.Router.LastLapse().After(f.sentAfter(c)), false)
+			expect(t, "its write", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode, 0)
 		})
 	}
 }

@@ -94,21 +94,3 @@ func TestAClientThatLooksLikeKafkaJSDoesNotOvertakeItsFirstBatch(t *testing.T) {
 		expect(t, fmt.Sprint("the error of batch ", sequence), got.ErrorCode, kerr.NotLeaderForPartition.Code)
 	}
 }
-
-// Without idempotence Sarama and kafka-python differ from KafkaJS in the producer's epoch alone.
-func TestOnlyKafkaJSGoesWithoutTheGuardOfItsOrder(t *testing.T) {
-	f := newFixture(t)
-	f.log.judge = func(b *ingest.Batch) error {
-		if b.Follows != nil {
-			return ingest.ErrOvertaken
-		}
-		return nil
-	}
-	for epoch, want := range map[int16]int16{0: 0, -1: kerr.NotLeaderForPartition.Code} {
-		req := f.produce(edited(batchOf("x"), func(b *kmsg.RecordBatch) {
-			b.ProducerID, b.ProducerEpoch, b.PartitionLeaderEpoch = -1, epoch, 0
-		}))
-		req.Version = kafkaJSProduce
-		expect(t, fmt.Sprint("the error with epoch ", epoch), produced(ask[*kmsg.ProduceResponse](f.dial(), req))[0].ErrorCode, want)
-	}
-}

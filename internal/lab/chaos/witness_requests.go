@@ -55,10 +55,15 @@ func (s *stand) end(ctx context.Context, topic string) (int64, error) {
 	return got.Offset, kerr.ErrorForCode(got.ErrorCode)
 }
 
-// produce sends one event to partition 0, once, and returns its offset.
+// produce sends one event to partition 0, once, and returns its offset. Each has
+// a new producer, since only a partition's leader takes a batch without sequence numbers.
 func (s *stand) produce(ctx context.Context, topic string, value []byte) (int64, error) {
-	notIdempotent := wire.Identity{ID: -1, Epoch: -1}
-	return s.produceBatch(ctx, topic, batchOf(value, notIdempotent, -1), 0)
+	reply, err := askOnce[*kmsg.InitProducerIDResponse](ctx, s, kmsg.NewPtrInitProducerIDRequest())
+	if err != nil || reply.ErrorCode != 0 {
+		return 0, errors.Join(errIncomplete, err)
+	}
+	producer := wire.Identity{ID: reply.ProducerID, Epoch: reply.ProducerEpoch}
+	return s.produceBatch(ctx, topic, batchOf(value, producer, 0), 0)
 }
 
 func (s *stand) produceBatch(ctx context.Context, topic string, batch []byte, extra time.Duration) (int64, error) {

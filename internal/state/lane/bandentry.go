@@ -11,10 +11,13 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-var bandEntryFormat = envelope.Format{Tag: "BE", Version: 2, Oldest: 1}
+var bandEntryFormat = envelope.Format{Tag: "BE", Version: 3, Oldest: 1}
 
-// committedSection is all that version 2 adds. An entry without it is of version 1.
-const committedSection = 1
+// The sections. An entry is written in the oldest version that has all that it needs.
+const (
+	committedSection = 1 // from version 2
+	writersSection   = 2 // from version 3
+)
 
 // Nobody is the Broker of an entry that no sequencer wrote.
 const Nobody int32 = -1
@@ -51,6 +54,8 @@ type BandEntry struct {
 	Base Position
 	// Broker sequences the term, or is Nobody.
 	Broker int32
+	// Writers are as this entry leaves them. Each entry has them all, so trimming loses none.
+	Writers Writers
 
 	// Only a claim has these. It names its segment even if it adds no events.
 	Era     uint64 // a cluster.Era
@@ -104,6 +109,10 @@ func (b Band) next(previous *BandEntry, kind Kind, nowMs int64) *BandEntry {
 		previous = &BandEntry{}
 	}
 	e := b.first(previous.Position+1, kind, max(previous.TimeMs, nowMs))
+	// No batch is on its way for as long as a band takes to rest.
+	if kind != KindRest {
+		e.Writers = previous.Writers
+	}
 	if previous.Kind != KindClaim && !previous.HasOffsets() {
 		e.Base = previous.Base
 	}
@@ -149,6 +158,13 @@ func (e *BandEntry) Witnessing(committed Position) *BandEntry {
 	witness := *e
 	witness.Committed = committed
 	return &witness
+}
+
+// WithWriters returns the claim, with the writers that its batches have made.
+func (e *BandEntry) WithWriters(writers Writers) *BandEntry {
+	changed := *e
+	changed.Writers = writers
+	return &changed
 }
 
 // WithCopy returns the claim as it is committed once that copy of its segment is stored.
@@ -204,20 +220,28 @@ func (id ID) In(entries []*BandEntry) []*Entry {
 
 // Size returns about how many bytes Encode gives, and no fewer.
 func (e *BandEntry) Size() int {
-	const mostHeaderBytes = 128
-	size := mostHeaderBytes + len(e.Segment)
+	const mostHeaderBytes, mostWriterBytes = 128, 40
+	size := mostHeaderBytes + len(e.Segment) + mostWriterBytes*len(e.Writers)
 	for _, part := range e.parts {
 		size += len(part)
 	}
 	return size
 }
 
+// version returns the oldest that can hold e.
+func (e *BandEntry) version() byte {
+	switch {
+	case len(e.Writers) > 0:
+		return 3
+	case e.Committed != 0:
+		return 2
+	}
+	return 1
+}
+
 // Encode returns the entry's stored form, for the catalog and for a trailer.
 func (e *BandEntry) Encode() []byte {
-	format := bandEntryFormat
-	if e.Committed == 0 {
-		format = format.At(1)
-	}
+	format := bandEntryFormat.At(e.version())
 	b := format.Begin(make([]byte, 0, e.Size()))
 	b = append(b, byte(e.Kind))
 	b = binary.AppendUvarint(b, uint64(e.Band))
@@ -236,6 +260,9 @@ func (e *BandEntry) Encode() []byte {
 	}
 	if e.Committed != 0 {
 		b = envelope.AppendSection(b, committedSection, binary.AppendUvarint(nil, uint64(e.Position-1-e.Committed)))
+	}
+	if len(e.Writers) > 0 {
+		b = envelope.AppendSection(b, writersSection, e.Writers.appendTo(nil, e.Position))
 	}
 	return format.End(b, 0)
 }
@@ -273,11 +300,14 @@ func DecodeBandEntry(data []byte) (*BandEntry, error) {
 		e.filled[i] = view.Filled()
 	}
 	for tag, section := range r.Sections() {
-		if tag == committedSection && e.Kind == KindClaim {
+		switch {
+		case tag == writersSection:
+			e.Writers = readWriters(section, e.Band, e.Position)
+		case tag == committedSection && e.Kind == KindClaim:
 			e.Committed = e.Position - 1 - Position(section.AtMost(int64(e.Position-1)))
 		}
 	}
-	if (version == 1) != (e.Committed == 0) {
+	if version != e.version() {
 		r.Fail()
 	}
 	if err := r.Close(); err != nil {

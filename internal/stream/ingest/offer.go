@@ -36,10 +36,7 @@ type offer struct {
 	report  sequence.Report
 	// deferred says that the PUT should not wait for a claim.
 	deferred bool
-	guards   []guard
-	// withdrawal is why its withdrawn batches are refused, but for those that are revoked.
-	withdrawal error
-	revoked    map[*Batch]bool
+	revoked  map[*Batch]bool
 
 	// Either err is set, or the claim that the catalog holds, and the result that says so.
 	err       error
@@ -64,11 +61,24 @@ func (o *offer) storable() *sequence.Claim {
 		return nil
 	}
 	c := o.claims[len(o.claims)-1]
-	unapproved := c.Contested != nil && o.report.Approved != c.Term
-	if unapproved || !o.hasWithdrawals(c) {
+	if !o.hasWithdrawals(c) {
 		return nil
 	}
 	return c
+}
+
+// withdraw keeps the indexes sorted.
+func (o *offer) withdraw(index int32) {
+	if at, found := slices.BinarySearch(o.report.Withdrawn, index); !found {
+		o.report.Withdrawn = slices.Insert(o.report.Withdrawn, at, index)
+	}
+}
+
+// hasWithdrawals reports whether c writes no batch that has been withdrawn. A retry is not refused, but writes nothing.
+func (o *offer) hasWithdrawals(c *sequence.Claim) bool {
+	return !slices.ContainsFunc(o.report.Withdrawn, func(index int32) bool {
+		return c.Outcomes[index].Err == nil && !c.Outcomes[index].Repeats
+	})
 }
 
 // enqueue gives the offers of a flush their places in their bands' orders.
@@ -112,7 +122,7 @@ func (s *sequencers) sendNew(b *band) {
 			continue
 		}
 		o.request = &sequence.Offer{
-			Band: o.band, Segment: o.upload.name, Era: o.upload.era, Blocks: o.guardBlocks(), Term: b.term, After: b.head,
+			Band: o.band, Segment: o.upload.name, Broker: s.cfg.Broker, Era: o.upload.era, Blocks: o.offeredBlocks(), Term: b.term, After: b.head,
 		}
 		s.post(b.link, o.request)
 		if o.report.Sealed {
@@ -276,7 +286,7 @@ func (s *sequencers) find(id lane.Band, segment string) *offer {
 
 func (s *sequencers) takeClaim(c *sequence.Claim) {
 	o := s.find(c.Band, c.Segment)
-	if o == nil || o.claimOf(c.Term) != nil || !o.fits(c) {
+	if o == nil || o.claimOf(c.Term) != nil || len(c.Outcomes) != o.batches {
 		return
 	}
 	at := 0
@@ -287,15 +297,7 @@ func (s *sequencers) takeClaim(c *sequence.Claim) {
 	if o.report.Sealed {
 		s.sendReport(o) // the sequencer must store this one
 	}
-	if c.Contested != nil {
-		s.reviews.Go(func() { s.review(o, c) })
-	}
 	nudge(o.upload.news)
-}
-
-// fits reports whether a claim has the offer's shape.
-func (o *offer) fits(c *sequence.Claim) bool {
-	return len(c.Outcomes) == o.batches && (c.Contested == nil || len(c.Contested) == len(o.blocks))
 }
 
 func (s *sequencers) takeDeferral(d *sequence.Deferred) {
@@ -324,7 +326,6 @@ func (s *sequencers) takeResult(r *sequence.Result) {
 	default:
 		o.committed = claim
 		o.result = r
-		o.clearUncontested()
 	}
 	// The result may be from an earlier sequencer. The present one must not wait for this offer.
 	if o.resent && r.Err != nil {

@@ -135,12 +135,12 @@ func TestARevokedBatchFailsNobodyElseWhileTheStoreStaysSlow(t *testing.T) {
 	}
 }
 
-// No claim refuses a retry, even one that is withdrawn. A contested claim must be approved all the same.
+// No claim refuses a retry, even one that is withdrawn.
 func TestARevokedRetryIsNotAcknowledgedAndHoldsUpNobody(t *testing.T) {
 	twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
 		expect(t, b.produce(anns(orders, 0)), 0, nil)
 		revoked := a.submitRevoked(anns(orders, 0))
-		expect(t, a.produce(unsequenced(orders, 0, new(lateRouting))), 1, nil)
+		expect(t, a.produce(unsequenced(orders, 0, new(routing))), 1, nil)
 		expect(t, revoked()[0], -1, ingest.ErrUnknown)
 	})
 }

@@ -32,12 +32,13 @@ type sequencers struct {
 	name    string // of this process
 	metrics *metrics
 	busy    chan struct{} // there may be unsettled offers
-	reviews sync.WaitGroup
 
-	mu     sync.Mutex
-	bands  map[lane.Band]*band
-	links  map[int32]*link
-	posted []*link // those with requests that unlock will send
+	mu       sync.Mutex
+	bands    map[lane.Band]*band
+	links    map[int32]*link
+	takes    map[uint64]chan<- sequence.Tip // that await their Taken, by id
+	lastTake uint64
+	posted   []*link // those with requests that unlock will send
 }
 
 // A band is what a Writer knows of one.
@@ -75,7 +76,7 @@ type link struct {
 func newSequencers(cfg *Config, m *metrics) *sequencers {
 	return &sequencers{
 		cfg: cfg, name: cfg.Cluster.NewName(), metrics: m, busy: make(chan struct{}, 1),
-		bands: map[lane.Band]*band{}, links: map[int32]*link{},
+		bands: map[lane.Band]*band{}, links: map[int32]*link{}, takes: map[uint64]chan<- sequence.Tip{},
 	}
 }
 
@@ -134,11 +135,10 @@ func (s *sequencers) run(ctx context.Context) {
 // close ends all links, once every offer is settled.
 func (s *sequencers) close() {
 	s.mu.Lock()
+	defer s.unlock()
 	for _, l := range s.links {
 		s.drop(l)
 	}
-	s.unlock()
-	s.reviews.Wait()
 }
 
 // seekAll also forgets what is idle. It reports whether any offer is unsettled.
@@ -232,6 +232,8 @@ func (l *link) Receive(reply sequence.Reply) {
 		s.takeDeferral(m)
 	case *sequence.Result:
 		s.takeResult(m)
+	case *sequence.Taken:
+		s.noteTaken(m)
 	}
 }
 

@@ -72,7 +72,7 @@ func TestTheEncodingHasNotChanged(t *testing.T) {
 	for _, m := range slices.Concat(oneOfEach(1), oneOfEach(2)) {
 		frames = appendFrame(frames, m)
 	}
-	golden.Equal(t, "frames.golden", frames)
+	golden.Equal(t, "frames-2.golden", frames)
 }
 
 func TestAChangedBitIsNoticed(t *testing.T) {
@@ -106,6 +106,7 @@ func TestTheLargestOfferFitsAndALargerOneIsRefused(t *testing.T) {
 		far := int64(i%2) * math.MaxInt64
 		b := &offer.Blocks[i%lane.BandLanes]
 		b.Batches = append(b.Batches, lane.Batch{Producer: record.ProducerID(far), MaxTimestamp: far, Sequence: -1, Count: -1, Epoch: -1})
+		b.Unsequenced = append(b.Unsequenced, sequence.Unsequenced{Index: -1, Arrival: lane.Arrival{Audience: math.MaxUint64, Seen: math.MaxUint64, Previous: math.MaxUint64}, Tip: sequence.Tip{Term: math.MaxUint64, Position: math.MaxUint64}})
 	}
 	wantRoundTrip(t, offer)
 	if size := len(appendFrame(nil, offer)); size > maxRequestBytes {

@@ -5,8 +5,6 @@ package route
 // A stall ends every lease. Announcements go one by one and come back one by one, and each broker passes through
 // tables of its own. A client that followed those would be sent to and fro, and its batches would overtake each other.
 // Nothing has happened to any broker, so clients are shown the brokers from before the stall until all are back.
-//
-// A broker's own guards go by Current all the same: it may be the one that is not back in time.
 
 import (
 	"context"

@@ -110,6 +110,11 @@ func (b *band) receive(from *session, request Request) {
 		b.takeover.noteWait(request)
 		b.join(from, &request.Join, true)
 		return
+	case *Take:
+		if b.tenure != nil {
+			b.tenure.noteTake(from, request)
+		}
+		return
 	}
 	if b.tenure == nil {
 		return // the writer has been sent a Redirect

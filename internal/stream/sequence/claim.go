@@ -71,8 +71,7 @@ func (t *tenure) tryClaim(o *offer) bool {
 			return true
 		}
 	}
-	onProbation, unapproving := o.member.record.standing()
-	if o.doubtful || !t.mayClaim() || onProbation && !o.report.Stored {
+	if o.doubtful || !t.mayClaim() || o.member.record.isOnProbation() && !o.report.Stored {
 		return false
 	}
 	if _, open := t.s.cfg.Cluster.CurrentEra(); !open {
@@ -84,7 +83,7 @@ func (t *tenure) tryClaim(o *offer) bool {
 	if now.IsZero() || !t.prepare(o) && !t.hasWaitedEnough(o) {
 		return false
 	}
-	if err := t.claim(o, now.UnixMilli(), unapproving); err != nil {
+	if err := t.claim(o, now.UnixMilli()); err != nil {
 		t.s.warn("cannot sequence a segment; loading the band again", "band", t.b.id, "error", err)
 		o.member.session.reply(&Result{Band: t.b.id, Segment: o.Segment, Err: ErrUnavailable})
 		t.startOver()
@@ -145,7 +144,6 @@ func (t *tenure) couldAddAny(o *offer) bool {
 // obstacles are the reasons for which a sequencer refuses batches of one block, whatever their numbers.
 type obstacles struct {
 	vacated, unavailable, behind lane.SlotSet
-	overtaken                    lane.SlotSet        // only for batches without a producer
 	unrecalled                   []record.ProducerID // in order
 }
 
@@ -161,7 +159,7 @@ func (t *tenure) obstaclesOf(o *offer, i int) obstacles {
 }
 
 func (o *obstacles) any() bool {
-	return o.vacated|o.unavailable|o.behind|o.overtaken != 0 || len(o.unrecalled) > 0
+	return o.vacated|o.unavailable|o.behind != 0 || len(o.unrecalled) > 0
 }
 
 func (o *obstacles) refusal(b *lane.Batch) error {
@@ -173,27 +171,20 @@ func (o *obstacles) refusal(b *lane.Batch) error {
 		return ErrUnavailable
 	case o.behind.Has(b.Slot):
 		return ErrBehind
-	case o.overtaken.Has(b.Slot) && b.Producer == record.NoProducer:
-		return lane.ErrWithdrawn
 	}
 	return nil
 }
 
 // claim gives an offer the next position. It has just been prepared.
-func (t *tenure) claim(o *offer, nowMs int64, unapproving bool) error {
+func (t *tenure) claim(o *offer, nowMs int64) error {
 	nowMs = max(nowMs, t.tip().TimeMs)
-	claim := &Claim{Band: t.b.id, Segment: o.Segment, Term: t.opener.Position, Revision: t.revision, Outcomes: make([]lane.Outcome, o.batches)}
+	claim := &Claim{Band: t.b.id, Segment: o.Segment, Term: t.opener.Position, Outcomes: make([]lane.Outcome, o.batches)}
 	for _, i := range o.report.Withdrawn {
 		if i >= 0 && int(i) < o.batches {
 			claim.Outcomes[i].Err = lane.ErrWithdrawn
 		}
 	}
-	contested := t.contested(o)
-	if !unapproving {
-		claim.Contested = contested
-	} else if contested != nil {
-		claim.Revision = 0
-	}
+	writers := t.admitUnsequenced(o, claim.Outcomes)
 
 	tentative := lane.NewTentative()
 	entries := make([]*lane.Entry, len(o.Blocks))
@@ -202,11 +193,8 @@ func (t *tenure) claim(o *offer, nowMs int64, unapproving bool) error {
 		block, obstacles := o.Blocks[i].Offer, t.obstaclesOf(o, i)
 		outcomes := rest[:len(block.Batches)]
 		rest = rest[len(block.Batches):]
-		if unapproving && contested != nil {
-			obstacles.overtaken = contested[i]
-		}
 		var refusals map[int]error
-		if obstacles.any() || len(o.report.Withdrawn) > 0 {
+		if obstacles.any() || len(o.report.Withdrawn) > 0 || len(o.Blocks[i].Unsequenced) > 0 {
 			block.Batches, refusals = withdraw(block.Batches, &obstacles, outcomes)
 		}
 		l := t.lane(o.Blocks[i].Lane)
@@ -222,7 +210,7 @@ func (t *tenure) claim(o *offer, nowMs int64, unapproving bool) error {
 	if err != nil {
 		return err
 	}
-	entry = entry.Witnessing(t.committed.Position)
+	entry = entry.Witnessing(t.committed.Position).WithWriters(writers)
 	e := &openEntry{entry: entry, tentative: tentative, offer: o, claim: claim, withdrawn: len(o.report.Withdrawn)}
 	if err := t.extend(e); err != nil {
 		return err
@@ -241,6 +229,9 @@ func withdraw(batches []lane.Batch, obstacles *obstacles, outcomes []lane.Outcom
 	refusals := map[int]error{}
 	for i := range batches {
 		err := obstacles.refusal(&batches[i])
+		if err == nil && batches[i].Producer == record.NoProducer {
+			err = outcomes[i].Err // one with a producer may turn out to be a retry
+		}
 		if err != nil {
 			refusals[i] = err
 		}

@@ -43,11 +43,10 @@ type step struct {
 // A stepResult has an err, or else says whether the position was free.
 // Only after catalog.ErrUnknown can a step that has an err have been applied.
 type stepResult struct {
-	applied  bool
-	found    []catalog.Item // after the head, unless it was applied
-	revision catalog.Revision
-	took     time.Duration
-	err      error
+	applied bool
+	found   []catalog.Item // after the head, unless it was applied
+	took    time.Duration
+	err     error
 }
 
 func (s *step) bytes() int {
@@ -134,7 +133,7 @@ func (c *committer) commit(ctx context.Context, steps []step) {
 	for i, s := range steps {
 		switch {
 		case err == nil:
-			s.done(stepResult{applied: result.Parts[i].Applied, found: result.Parts[i].Else, revision: result.Revision, took: took})
+			s.done(stepResult{applied: result.Parts[i].Applied, found: result.Parts[i].Else, took: took})
 		case errors.Is(err, catalog.ErrConflict) && uint32(s.oldest) < c.s.horizon.Load():
 			s.done(stepResult{err: ErrSwept})
 		default:

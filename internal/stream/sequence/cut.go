@@ -16,7 +16,7 @@ const cutMemory = 5 * time.Second
 
 // needsWriter reports whether e cannot be committed until its writer has done more.
 func (e *openEntry) needsWriter() bool {
-	return e.offer != nil && e.encoded == nil && (!e.offer.report.Stored || !e.isApproved())
+	return e.offer != nil && e.encoded == nil && (!e.offer.report.Stored || e.isOutdated())
 }
 
 // isOutdated reports whether e's writer has withdrawn a batch since it was made.
@@ -25,10 +25,6 @@ func (e *openEntry) isOutdated() bool {
 }
 
 func (e *openEntry) isCarried() bool { return e.offer.report.Carries == e.claim.Term }
-
-func (e *openEntry) isApproved() bool {
-	return !e.isOutdated() && (e.claim.Contested == nil || e.offer.report.Approved == e.claim.Term || e.isCarried())
-}
 
 func (t *tenure) cutIfHeldUp() {
 	for i, e := range t.open {
@@ -40,7 +36,7 @@ func (t *tenure) cutIfHeldUp() {
 		case e.isOutdated():
 			t.cut(i, reasonWithdrawn)
 		case t.holdsUpOthers(i):
-			e.offer.member.record.causedCut(e.offer.report.Stored && e.storedFirst())
+			e.offer.member.record.causedCut()
 			t.slowCuts = append(t.slowCuts, time.Now())
 			t.cut(i, reasonSlowWriter)
 		default:
@@ -49,9 +45,6 @@ func (t *tenure) cutIfHeldUp() {
 		return
 	}
 }
-
-// storedFirst reports whether e's offer was stored before e was made.
-func (e *openEntry) storedFirst() bool { return !e.offer.stored.After(e.made) }
 
 // holdsUpOthers reports whether another writer has run out of patience behind an open entry.
 func (t *tenure) holdsUpOthers(i int) bool {

@@ -29,7 +29,7 @@ func (t *tenure) storeLateClaims() {
 			continue
 		}
 		missed := e.offer.late || e.offer.report.Sealed || e.offer.report.Stored
-		if !missed || e.isCarried() || !e.isApproved() || time.Now().Before(e.late.retryAt) {
+		if !missed || e.isCarried() || e.isOutdated() || time.Now().Before(e.late.retryAt) {
 			continue
 		}
 		e.late.storing = true

@@ -1,81 +1,77 @@
 package sequence
 
-// Who has written to each slot, for the batches that keep their order without sequence numbers.
+// The order of batches that have no sequence numbers. lane/writers.go has the rule.
 
 import (
-	"strings"
+	"slices"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// slotWrites tell when any writer but a given one last added to a slot.
-type slotWrites struct {
-	writer         string // the last; empty if that is not known
-	last, byOthers catalog.Revision
+// A seat is the place of one lane's writer for one audience.
+type seat struct {
+	audience lane.Audience
+	lane     lane.ID
 }
 
-func (w *slotWrites) note(writer string, revision catalog.Revision) {
-	if writer != w.writer {
-		w.writer = writer
-		w.byOthers = w.last
-	}
-	w.last = revision
-}
-
-func (w *slotWrites) lastNotBy(writer string) catalog.Revision {
-	if writer == w.writer {
-		return w.byOthers
-	}
-	return w.last
-}
-
-// writerOf returns the part of a segment's name that tells which process made it.
-func writerOf(segment string) string {
-	_, rest, _ := strings.Cut(segment, "-")
-	writer, _, _ := strings.Cut(rest, "-")
-	return writer
-}
-
-func (l *laneState) noteWrites(slots lane.SlotSet, writer string, revision catalog.Revision) {
-	for slot := range lane.Slot(lane.Slots) {
-		if slots.Has(slot) {
-			l.writes[slot].note(writer, revision)
+// noteTake keeps a Take for the next claim. Only seats that exist are kept, which bounds them.
+func (t *tenure) noteTake(from *session, take *Take) {
+	tip := t.tip()
+	for _, id := range take.Lanes {
+		writer := tip.Writers.Of(take.Audience, id)
+		if writer == Nobody || writer == take.Broker || take.Broker < 0 {
+			continue
 		}
+		if t.takes == nil {
+			t.takes = map[seat]*Take{}
+		}
+		t.takes[seat{take.Audience, id}] = take
 	}
+	taken := &Taken{ID: take.ID}
+	// An opener that is not committed can be cut itself, and its position used for another term.
+	if t.mayClaim() {
+		taken.Tip = Tip{Term: tip.Term, Position: tip.Position}
+	}
+	from.reply(taken)
 }
 
-// contested returns Claim.Contested for an offer that is about to be claimed.
-func (t *tenure) contested(o *offer) (contested []lane.SlotSet) {
-	writer := writerOf(o.Segment)
+// admitUnsequenced returns the band's writers as they are after o's claim, which is about to be made.
+// It sets the outcome of each batch that may not be stored.
+func (t *tenure) admitUnsequenced(o *offer, outcomes []lane.Outcome) lane.Writers {
+	previous := t.tip()
+	hasUnsequenced := slices.ContainsFunc(o.Blocks, func(b Block) bool { return len(b.Unsequenced) > 0 })
+	if !hasUnsequenced && len(t.takes) == 0 {
+		return previous.Writers
+	}
+	writers := slices.Clone(previous.Writers) // an entry never changes
+	position := previous.Position + 1
+	for s, take := range t.takes {
+		writers.Take(s.lane, take.Broker, lane.Arrival{Audience: s.audience, Seen: take.Seen, Routed: true}, position)
+	}
+	clear(t.takes)
+
 	for i := range o.Blocks {
 		block := &o.Blocks[i]
-		if block.Guarded == 0 {
-			continue
+		for _, b := range block.Unsequenced {
+			if b.Tip.Term == previous.Term {
+				b.Seen = max(b.Seen, b.Tip.Position)
+			}
+			if err := writers.Admit(block.Lane, o.Broker, b.Arrival, position); err != nil {
+				outcomes[b.Index].Err = err
+			}
 		}
-		slots := block.Guarded & t.writtenByOthers(block, writer)
-		if slots == 0 {
-			continue
-		}
-		if contested == nil {
-			contested = make([]lane.SlotSet, len(o.Blocks))
-		}
-		contested[i] = slots
+		outcomes = outcomes[len(block.Batches):]
 	}
-	return contested
+	return writers
 }
 
-func (t *tenure) writtenByOthers(block *Block, writer string) (slots lane.SlotSet) {
-	l := t.lane(block.Lane)
-	for slot := range l.writes {
-		if l.writes[slot].lastNotBy(writer) > block.Cleared {
-			slots |= 1 << slot
+// namesOnlyUnsequenced reports whether each of the block's Unsequenced is one of its batches, and has no producer.
+func (b *Block) namesOnlyUnsequenced() bool {
+	for _, u := range b.Unsequenced {
+		if u.Index < 0 || int(u.Index) >= len(b.Batches) || b.Batches[u.Index].Producer != record.NoProducer {
+			return false
 		}
 	}
-	for _, e := range t.open {
-		if e.offer != nil && writerOf(e.offer.Segment) != writer {
-			slots |= e.entry.Filled(l.id)
-		}
-	}
-	return slots
+	return true
 }

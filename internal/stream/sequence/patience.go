@@ -61,9 +61,6 @@ type writerRecord struct {
 	// Probation ends at the first prompt upload after its time is up.
 	onProbation bool
 	probation   penalty
-	// unapproving is for a writer that has held up others with a Contested claim of a stored offer.
-	// Its contested batches are withdrawn without asking.
-	unapproving penalty
 }
 
 // patience is how long this writer can be expected to wait for another. It follows the writer's
@@ -85,21 +82,18 @@ func (w *writerRecord) uploaded(took time.Duration, slow bool) {
 	w.onProbation = w.probation.lasts()
 }
 
-// causedCut takes in a cut. stored says that the writer's offer lacked only its approval.
-func (w *writerRecord) causedCut(stored bool) {
+// causedCut takes in a cut.
+func (w *writerRecord) causedCut() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.onProbation = true
 	w.probation.impose(minProbation, maxProbation, forgiveAfter)
-	if stored {
-		w.unapproving.impose(minProbation, maxProbation, forgiveAfter)
-	}
 }
 
-func (w *writerRecord) standing() (onProbation, unapproving bool) {
+func (w *writerRecord) isOnProbation() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.onProbation, w.unapproving.lasts()
+	return w.onProbation
 }
 
 // writerRecords finds the record of a writer that joins.

@@ -63,10 +63,12 @@ package sequence
 // One writer's offers to a band are committed in the order in which it first sent them. One that
 // has failed, or was abandoned, is never committed after a later one.
 //
-// A batch with no sequence number must not land behind its successor, which another broker may
-// have written since the lane moved. Its slot is marked Guarded. If another writer is ahead of
-// it there, the Claim is Contested, and nobody may store it until the writer has read the routing
-// and Approved it. If the lane has left, the writer reports the batch Withdrawn, and gets a new Claim.
+// A batch with no sequence number must not land behind its successor, which another broker may have written
+// since the lane moved. Its offer says what was known at its arrival, and lane.Writers.Admit decides.
+//
+// While the last writer is busy, its claims would come between that arrival and the offer, and the batch would be refused.
+// So the next writer sends Take as the batch arrives. That shuts the last one out, and Taken says how far it had got.
+// If either is lost, the batch is judged without them.
 
 import (
 	"errors"
@@ -75,7 +77,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // Nobody is no broker's id.
@@ -109,10 +110,10 @@ type Receiver interface {
 	Closed()
 }
 
-// A Request is a *Join, an *Insist, an *Offer or a *Report.
+// A Request is a *Join, an *Insist, an *Offer, a *Report or a *Take.
 type Request interface{ band() lane.Band }
 
-// A Reply is a *Welcome, a *Redirect, a *Stalled, a *Claim, a *Deferred or a *Result.
+// A Reply is a *Welcome, a *Redirect, a *Stalled, a *Claim, a *Deferred, a *Result or a *Taken.
 type Reply interface{ reply() }
 
 // Join asks for a Welcome. A broker that is not the band's sequencer becomes it if the band has
@@ -161,6 +162,7 @@ const MaxOfferBatches = 16384
 type Offer struct {
 	Band    lane.Band
 	Segment string // the name of copy 0
+	Broker  int32  // the writer's
 	// Era is one that the writer knew before it began the PUT. It is the same each time that the offer is sent.
 	Era    cluster.Era
 	Blocks []Block // in the order of their lanes, one for each at most
@@ -178,12 +180,36 @@ type Block struct {
 	Lane       lane.ID
 	lane.Offer // Block.Segment is the Offer's
 
-	// Guarded are the slots with a batch that must keep its order without a sequence number.
-	Guarded lane.SlotSet
-	// Cleared says that nothing which was committed up to this revision is such a batch's successor.
-	// At first it is one from before the writer began. It rises to a Claim's Revision if the routing,
-	// read after that Claim came, says that the lane has not left, or if the block was committed uncontested.
-	Cleared catalog.Revision
+	// Unsequenced are the batches that must keep their order without a sequence number.
+	Unsequenced []Unsequenced
+}
+
+// Unsequenced is what a sequencer must know of one such batch.
+type Unsequenced struct {
+	Index int32 // among its block's batches
+	lane.Arrival
+	// Tip, if it is set, is from a Taken that came as the batch arrived. It counts as Seen while its term lasts.
+	Tip Tip
+}
+
+// A Tip is a band's last entry, committed or not. Nothing up to it changes before a new term begins.
+type Tip struct{ Term, Position lane.Position }
+
+// Take asks that the band's next claim name a broker as the writer of some lanes, which are routed to it. It needs no Join.
+type Take struct {
+	Band   lane.Band
+	ID     uint64 // for the Taken
+	Broker int32
+	Lanes  []lane.ID
+
+	Audience lane.Audience
+	Seen     lane.Position // was committed before the routing was read
+}
+
+// Taken answers a Take. A broker that is not the band's sequencer sends none.
+type Taken struct {
+	ID  uint64
+	Tip Tip // zero while a term is being opened
 }
 
 // A Claim is an offer's place in a term. An offer has at most one in each term, which may be sent twice.
@@ -196,13 +222,6 @@ type Claim struct {
 	// Outcomes has one for each batch of each block, in order. They are tentative: no
 	// producer may learn of one, not even of a refusal, until a Result names this Term.
 	Outcomes []lane.Outcome
-
-	// Contested is nil, or has for each block the Guarded slots to which another writer has added
-	// events ahead of this claim, tentatively or after Cleared. Some block then has one.
-	Contested []lane.SlotSet
-	// Revision is one that the catalog had reached when the claim was made. It is zero
-	// if the sequencer has settled a contest by itself, and left it out of Contested.
-	Revision catalog.Revision
 }
 
 // Deferred says that no Claim will come soon, so the PUT should not wait: the band is loading, a
@@ -226,10 +245,7 @@ type Report struct {
 	Stored bool
 	Copy   uint8
 
-	// Approved is the Term of a Contested Claim after which the writer read the routing, and had nothing
-	// more to withdraw. To carry a Contested Claim is to approve it.
-	Approved lane.Position
-	// Withdrawn are the indexes, as in Outcomes, of guarded or revoked batches that must not be written. It only grows.
+	// Withdrawn are the indexes, as in Outcomes, of revoked batches that must not be written. It only grows.
 	Withdrawn []int32
 
 	// Abandoned says that the writer has given the offer up. No Result need follow.
@@ -274,13 +290,15 @@ var (
 // between brokers, so new ones go at the end.
 var Errors = []error{
 	nil, lane.ErrOutOfOrder, lane.ErrStaleEpoch, lane.ErrUnknownProducer, lane.ErrUsed, lane.ErrWithdrawn, lane.ErrCrowded, lane.ErrHeld,
-	topic.ErrNotFound, ErrOtherEra, ErrSwept, ErrForgotten, ErrUnavailable, ErrBehind,
+	topic.ErrNotFound, ErrOtherEra, ErrSwept, ErrForgotten, ErrUnavailable, ErrBehind, lane.ErrNotWriter, lane.ErrOldConnection,
 }
 
 func (j *Join) band() lane.Band   { return j.Band }
 func (o *Offer) band() lane.Band  { return o.Band }
 func (r *Report) band() lane.Band { return r.Band }
+func (t *Take) band() lane.Band   { return t.Band }
 
+func (*Taken) reply()    {}
 func (*Welcome) reply()  {}
 func (*Redirect) reply() {}
 func (*Stalled) reply()  {}

@@ -113,12 +113,12 @@ func batch(producer record.ProducerID, sequence int32) lane.Batch {
 	return lane.Batch{Producer: producer, Sequence: sequence, Count: 1}
 }
 
-// newOffer returns one for slot 0, which is guarded if the batch has no producer.
+// newOffer returns one for slot 0, which must keep its order if the batch has no producer.
 func (p *puppet) newOffer(b lane.Batch) *sequence.Offer {
 	name := segment.Name(p.own.cluster.NewName())
 	block := sequence.Block{Offer: lane.Offer{Block: segment.Ref{Segment: name, Length: 1}, BlockBytes: 1, Batches: []lane.Batch{b}}}
 	if b.Producer == record.NoProducer {
-		block.Guarded = 1
+		block.Unsequenced = []sequence.Unsequenced{{}}
 	}
 	era, _ := p.own.cluster.CurrentEra()
 	return &sequence.Offer{Segment: name, Era: era, Term: p.term, Blocks: []sequence.Block{block}}
@@ -382,51 +382,25 @@ func TestACommitWhoseOutcomeIsUnknownIsSettled(t *testing.T) {
 	}
 }
 
-func TestAContestedClaimWaitsForItsWritersWord(t *testing.T) {
+func TestAClaimThatIsCutMakesNobodyALanesWriter(t *testing.T) {
 	play(t, func(t *testing.T, a, b *puppet) {
 		plain := batch(record.NoProducer, -1)
 		a.write(plain)
-		own, claim := a.offer(plain)
-		if claim.Contested != nil {
-			t.Error("a writer contests its own batches")
-		}
-		a.send(a.put(own, claim))
-		a.wantOffset(claim, 1)
+		const seen = 2 // the opener, and that claim
 
-		o, claim := b.offer(plain)
-		report := *b.put(o, nil)
-		b.send(new(report))
-		b.wantNoResult()
-		if !slices.Equal(claim.Contested, []lane.SlotSet{1}) || a.count("sequencer_late_claims_total") > 0 {
-			t.Fatalf("the claim %+v was not held back", claim)
+		taking := b.newOffer(plain)
+		taking.Broker = 1
+		taking.Blocks[0].Unsequenced[0].Arrival = lane.Arrival{Seen: seen, Routed: true}
+		b.send(taking)
+		take[*sequence.Claim](b)
+		behind, claim := a.offer(plain)
+		if !errors.Is(claim.Outcomes[0].Err, lane.ErrNotWriter) {
+			t.Fatalf("a batch behind the next writer's open claim has %+v", claim.Outcomes[0])
 		}
-		report.Approved = claim.Term
-		b.send(new(report))
-		b.wantOffset(claim, 2)
 
-		// Once the writer has looked, only what others add later counts, even before it is committed.
-		cleared := b.newOffer(plain)
-		cleared.Blocks[0].Cleared = claim.Revision
-		b.send(cleared)
-		claim = take[*sequence.Claim](b)
-		ahead, aheadClaim := a.offer(batch(7, 0))
-		overtaken := b.newOffer(plain)
-		overtaken.Blocks[0].Cleared = claim.Revision
-		b.send(overtaken)
-		if claim.Contested != nil || take[*sequence.Claim](b).Contested == nil {
-			t.Error("the wrong one of two claims is contested")
-		}
-		b.send(b.put(cleared, claim))
-		b.wantOffset(claim, 3)
-		a.send(a.put(ahead, aheadClaim))
-
-		report = *b.put(overtaken, nil)
-		report.Withdrawn = []int32{0}
-		b.send(new(report))
-		claim = take[*sequence.Claim](b)
-		report.Approved = claim.Term
-		b.send(new(report))
-		b.wantOffset(claim, -1)
+		b.send(&sequence.Report{Segment: taking.Segment, Abandoned: true})
+		a.send(a.put(behind, claim))
+		a.wantOffset(take[*sequence.Claim](a), 1)
 	})
 }
 
@@ -434,6 +408,8 @@ func TestOffersThatCanNeverBeCommittedAreRefused(t *testing.T) {
 	play(t, func(_ *testing.T, a, _ *puppet) {
 		for _, spoil := range []func(*sequence.Offer){
 			func(o *sequence.Offer) { o.Blocks = nil },
+			func(o *sequence.Offer) { o.Blocks[0].Unsequenced = []sequence.Unsequenced{{Index: 1}} },
+			func(o *sequence.Offer) { o.Blocks[0].Unsequenced = []sequence.Unsequenced{{}} },
 			func(o *sequence.Offer) { o.Blocks = append(o.Blocks, o.Blocks[0]) },
 			func(o *sequence.Offer) { o.Blocks[0].Lane = lane.BandLanes },
 			func(o *sequence.Offer) { o.Blocks[0].Block.Length = -1 },

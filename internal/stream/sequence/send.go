@@ -85,7 +85,7 @@ func (t *tenure) settle(sent int, result stepResult) {
 	switch err := result.err; {
 	case err == nil && result.applied:
 		for range sent {
-			t.confirm(result.revision, result.took)
+			t.confirm(result.took)
 		}
 	case err == nil:
 		t.recognise(result.found, sent)
@@ -110,20 +110,19 @@ func (t *tenure) recognise(found []catalog.Item, sent int) {
 			t.yield(newest)
 			return
 		}
-		t.confirm(item.Revision, 0)
+		t.confirm(0)
 	}
 }
 
 // confirm is for the first open entry, which the catalog holds.
-func (t *tenure) confirm(revision catalog.Revision, took time.Duration) {
+func (t *tenure) confirm(took time.Duration) {
 	e := t.open[0]
 	t.open = slices.Delete(t.open, 0, 1)
 	e.tentative.Keep()
 	t.committed = e.entry
-	t.revision = revision
 	t.retryWait = 0
 	t.lastProgress = time.Now()
-	t.noteCommitted(e.entry, revision)
+	t.noteCommitted(e.entry)
 	t.noteEntry(len(e.encoded))
 	t.announce(e.entry)
 	if e.offer == nil {

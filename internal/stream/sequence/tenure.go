@@ -7,7 +7,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
@@ -35,13 +34,13 @@ type tenure struct {
 	firstTerm lane.Position
 	opener    *lane.BandEntry // of the newest term that is committed
 	committed *lane.BandEntry
-	revision  catalog.Revision // of committed
 	history   history
 	open      []*openEntry
 
 	members []*member
 	offers  map[string]*offer // by segment: all that wait for a claim, or are open
 	lanes   [lane.BandLanes]laneState
+	takes   map[seat]*Take // for the next claim
 
 	began, lastOffer, lastProgress time.Time
 	// No writer is blamed before patientUntil, since this broker has been held up itself.
@@ -77,7 +76,7 @@ func newTenure(running context.Context, b *band, era cluster.Era, stored *lane.B
 	opener := stored.Newest()
 	t := &tenure{
 		s: b.s, b: b, era: era, cancel: cancel,
-		firstTerm: opener.Position, opener: opener, committed: opener, revision: opener.Revision,
+		firstTerm: opener.Position, opener: opener, committed: opener,
 		history: newHistory(stored), offers: map[string]*offer{},
 		began: time.Now(), lastOffer: time.Now(), lastProgress: time.Now(),
 		gap: gap{lastKnock: opener.Revision}, // earlier ones were for another sequencer

@@ -8,7 +8,10 @@ from kafka.errors import KafkaConnectionError
 
 
 def produce(brokers, topic):
-    producer = KafkaProducer(bootstrap_servers=brokers.split(","))
+    settings = {"enable_idempotence": False} if os.environ.get("NO_IDEMPOTENCE") else {}
+    if client_id := os.environ.get("CLIENT_ID"):
+        settings["client_id"] = client_id
+    producer = KafkaProducer(bootstrap_servers=brokers.split(","), **settings)
     sends = []
     for line in map(str.strip, sys.stdin):
         send = producer.send(topic, line.encode(), line.split("-")[0].encode())

@@ -3,7 +3,7 @@ const readline = require('node:readline')
 const { Kafka, Partitioners, logLevel } = require('kafkajs')
 
 const [action, brokers, topic] = process.argv.slice(2)
-const kafka = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING })
+const kafka = new Kafka({ clientId: process.env.CLIENT_ID, brokers: brokers.split(','), logLevel: logLevel.NOTHING })
 
 // A send is for one partition, with many sends at once, or else for all of them.
 const acrossBrokers = Boolean(process.env.ACROSS_BROKERS)
@@ -18,7 +18,7 @@ async function send(producer, messages) {
 }
 
 async function produce() {
-  const producer = kafka.producer({ idempotent: true })
+  const producer = kafka.producer({ idempotent: !process.env.NO_IDEMPOTENCE })
   const admin = kafka.admin()
   await Promise.all([producer.connect(), admin.connect()])
   const { partitions } = (await admin.fetchTopicMetadata({ topics: [topic] })).topics[0]

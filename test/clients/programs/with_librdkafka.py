@@ -19,7 +19,7 @@ def show(error, message):
 def produce(brokers, topic):
     producer = Producer({
         "bootstrap.servers": brokers,
-        "enable.idempotence": True,
+        "enable.idempotence": not os.environ.get("NO_IDEMPOTENCE"),
         "client.id": os.environ.get("CLIENT_ID", "rdkafka"),
     })
 
