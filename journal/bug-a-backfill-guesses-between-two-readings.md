@@ -18,8 +18,8 @@ They now have plain JSON, values without an id, deleted versions, `table.columns
 For more of them: `go test ./internal/format/tablefile -run 'EventfulHistories|EntersAndLeaves' -histories 500 -first-history 1000`.
 
 At first they also took the index off Protobuf values whose file has several messages of its own, which the manual rules out. Most got an error, as promised.
-One was read as another message, which an earlier version had first. That is [a stray value that fits](../docs/reference/known-issues/wrong-stray-bytes-that-fit-a-schema.md).
+One was read as another message, which an earlier version had first. That is a stray value that fits ([since fixed](names-follow-the-decoder.md)).
 
-After the fixes, the union's histories held on seeds 1000 to 1499. Of the others, three of 500 fail, and are [still open](../docs/reference/known-issues/wrong-value-without-an-id-follows-another-version.md).
+After the fixes, the union's histories held on seeds 1000 to 1499. Of the others, three of 500 fail, and are still open ([since fixed](names-follow-the-decoder.md)).
 In 1298 and 1322 the writer's own version is deleted, which is what tells a table that its rival wrote the value. In 1038 two versions have the same fields.
 Each time the bytes and the registry are those of a history in which the reading is right, so no rule gets both. Keeping every dispute for good would stop the first two, and leave no way to settle one.

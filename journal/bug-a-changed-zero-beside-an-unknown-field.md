@@ -12,6 +12,6 @@
 
 **Cost.** Up to 16 more shredders for a file with such rows.
 
-**Still open.** [A row beyond those](../docs/reference/known-issues/wrong-protobuf-row-with-an-unknown-field-misses-backfills.md) keeps its error. So does one whose list has such a field in only some elements. That needs a zero for each element, and was not tried.
+**Still open.** A row beyond those ([since fixed](names-follow-the-decoder.md)) keeps its error. So does one whose list has such a field in only some elements. That needs a zero for each element, and was not tried.
 
 **Test.** `TestARowWithAnUnknownFieldStillGainsOnceItsZeroHasChanged`.

@@ -11,6 +11,6 @@
 **Cost.** The file is written once more for each 64 new schemas, once in a table's life. A layout's size bounds that.
 
 **Not chosen.** A higher bound only moves the fault. Going on past 64 schemas that the table cannot use would let one producer have every fold written again for each 64 schemas of the registry.
-That part is [still open](../docs/reference/known-issues/wrong-many-shared-schemas-in-one-fold.md).
+That part is still open ([since fixed](names-follow-the-decoder.md)).
 
 **Tests.** `TestRowsAreTypedThoughOneFoldNamesManySharedSchemas` and `TestIDsOfNoSchemaDoNotCrowdOutASharedOne`. The script that showed it passes on a real cluster. The rewrite's loop has no test of its own.

@@ -1,5 +1,7 @@
 # Plain JSON whose type drifts
 
+The counting of strays has since been [replaced](names-follow-the-decoder.md).
+
 ## The problem
 
 A column's type is inferred from the first events. When a producer began to quote its numbers, three totals of `10` and two of `"10.00"` summed to 30.

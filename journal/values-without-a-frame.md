@@ -21,6 +21,8 @@ default, and wrong for whoever names another. Tarn takes it only if all the othe
 
 ## No id
 
+**Replaced** by a setting: see [names-follow-the-decoder](names-follow-the-decoder.md). The trials below never became exact.
+
 A setting would have been safe, and nobody would have found it. Instead a value must fit a live version exactly: every byte read, and for Protobuf no unknown field. The text `hi` is a valid message otherwise.
 Trying only the latest version would make each change of schema cost the producers that lag, so up to four are tried, the newest first.
 

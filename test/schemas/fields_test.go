@@ -35,7 +35,7 @@ func TestWhatOtherSystemsSendIsRightInSQLAndUnchangedInTheStream(t *testing.T) {
 	t.Parallel()
 	s := start(t, harness.Options{Compactors: 1, Grace: 5 * time.Second})
 	all := []string{"changes", "refunds", "readings", "orders"}
-	for _, topic := range all {
+	for _, topic := range all[:3] {
 		s.CreateTopic(topic, 1)
 	}
 	key := s.register("changes-key", sr.TypeAvro, `{"type":"record","name":"Key","fields":[{"name":"id","type":"int"}]}`)
@@ -47,6 +47,7 @@ func TestWhatOtherSystemsSendIsRightInSQLAndUnchangedInTheStream(t *testing.T) {
 	tip := s.register("tips-value", sr.TypeAvro, `{"type":"record","name":"Tip","fields":[{"name":"tip_cents","type":"long"}]}`)
 	order := s.register("orders-value", sr.TypeProtobuf, `syntax = "proto3"; import "google/protobuf/struct.proto";
 		message Order { int32 qty = 1; google.protobuf.Struct props = 2; }`)
+	s.CreateTopic("orders", 1, fmt.Sprint("table.value.schema.id=", order))
 
 	row := slices.Concat(avroLong(1709288130123456), avroBytes("\x12\xd6\x44"), avroLong(3), avroBytes("\x30\x39"))
 	orderBody := []byte("\x08\x03\x12\x0c\x0a\x0a\x0a\x04gift\x12\x02\x20\x01")

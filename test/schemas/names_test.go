@@ -76,7 +76,7 @@ var changes = []change{
 	},
 	{
 		"drifted", []step{plainStep(`{"id":17}`)}, []step{plainStep(slices.Repeat([]string{`{"id":"A-18"}`}, 10)...)},
-		// Until they are more than stray, those rows have an error.
+		// An earlier release has given those rows an error.
 		"coalesce(id::VARCHAR, CASE WHEN _kafka_error LIKE 'id: %' THEN 'A-18' END)", append([]string{"17"}, slices.Repeat([]string{"A-18"}, 10)...),
 	},
 }
@@ -179,10 +179,10 @@ func TestQuotedNumbersAreNumbersAndAStrayValueNamesItsField(t *testing.T) {
 	s.CreateTopic("drift", 1)
 	s.play("drift", []step{plainStep(slices.Repeat([]string{`{"customer_id": 17, "total": 10}`}, 3)...)})
 	s.awaitFolded("drift")
-	s.play("drift", []step{plainStep(`{"customer_id": "17", "total": "10.00"}`, `{"customer_id": "17", "total": "10.00"}`, `{"customer_id": "A-18"}`)})
+	s.play("drift", []step{plainStep(`{"customer_id": "17", "total": "10.00"}`, `{"customer_id": "17", "total": "10.00"}`, `{"total": "n/a"}`)})
 	for _, table := range []string{"live.drift", "tables.drift"} {
 		s.expect("SELECT count(*), sum(total)::INT FROM "+table+" WHERE customer_id = 17", "5,50")
-		s.expect("SELECT _kafka_error, _kafka_extra->>'customer_id' FROM "+table+" WHERE _kafka_error IS NOT NULL", "customer_id: not a 64-bit integer,A-18")
+		s.expect("SELECT _kafka_error, _kafka_extra->>'total' FROM "+table+" WHERE _kafka_error IS NOT NULL", "total: not a number that fits a double,n/a")
 		s.awaitFolded("drift")
 	}
 	s.expectStreamFromTables("drift")

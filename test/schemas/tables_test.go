@@ -163,8 +163,11 @@ func TestOldRowsGainARenamedFieldAndADefault(t *testing.T) {
 	send(first, 4)
 	send(second, 6, 8)
 
-	s.awaitRight("live", change{topic: "fares", columns: "price, cost, tip", want: []string{"1,1,7", "2,2,7", "3,3,4"}})
-	s.awaitRight("tables", change{topic: "fares", columns: "price, cost, tip", want: []string{"1,1,7", "2,2,7", "3,3,4"}})
+	s.awaitRight("live", change{topic: "fares", columns: "cost, tip", want: []string{"1,7", "2,7", "3,4"}})
+	s.awaitRight("tables", change{topic: "fares", columns: "cost, tip", want: []string{"1,7", "2,7", "3,4"}})
+	if rows, failure := s.ask("SELECT price FROM fares"); !strings.Contains(failure, "renamed cost, which has its values") {
+		t.Errorf("the old name gives %q %s", rows, failure)
+	}
 	s.expectStreamFromTables("fares")
 }
 

@@ -23,38 +23,10 @@ func (l Layout) LastFilling() int {
 	return l.Version
 }
 
-// ForOldRows returns the layout under which to shred an old row again. It has l's
-// columns, and differs from l only in its plans and their Fills, and in that it fills them if l Backfills.
-//
-// An old row may have a field that only a later schema describes, beside one that
-// only an earlier one did, and it was never meant to fit the later one. So each
-// plan here has the fields of its other versions too, and requires none.
+// ForOldRows returns the layout under which to shred an old row again. That is l, and fills its columns if l Backfills.
 func (l Layout) ForOldRows() Layout {
 	l.Whole = l.Whole && !l.Backfills()
-	forNewRows := l
-	l = l.widened()
-	l.forNewRows = &forNewRows
-	for i, p := range l.Plans {
-		if p.Type == JSON {
-			l.Plans[i].Root = lenient(p.Root)
-		}
-	}
 	return l
-}
-
-// ShredAsNew is ShredAmong as a new row gets it, for a Shredder of a layout that is ForOldRows. A borrowed field is
-// that of its newest version, so its absence may mean something else than the zero that an old row was once given.
-// A new row borrows only if it has leftovers, and otherwise has its plan's Fills, which never change.
-func (s *Shredder) ShredAsNew(value, header []byte, versions []int) Row {
-	if s.forNewRows == nil {
-		var err error
-		if s.forNewRows, err = NewShredder(*s.layoutForNewRows, s.tree, s.vectors); err != nil {
-			s.forNewRows = s // the row then keeps its cells
-		}
-		s.forNewRows.keys = s.keys
-	}
-	s.forNewRows.SkipAudit = s.SkipAudit
-	return s.forNewRows.ShredAmong(value, header, versions)
 }
 
 // widened returns l with plans of its own, each of which has borrowed the fields of its other versions.
@@ -78,7 +50,6 @@ func (l Layout) widened() Layout {
 				roots = append(roots, l.Plans[v].Root)
 			}
 			plans[i].Root = widenMessage(p.Root, roots, l.filledIn(i), false)
-			plans[i].Root.giveBack(l.unborrowed)
 			theirs := l.borrowedFills(i, plans[i].Root, versions)
 			withdraw(fills, i, theirs)
 			lent = append(lent, theirs...)
@@ -115,7 +86,8 @@ func (l Layout) borrowedFills(plan int, wide *Field, versions []int) (fills []Fi
 	filled := l.filledIn(plan)
 	for _, f := range l.Fills {
 		if lender, ok := lenders[f.From]; ok && filled[f.Column] != fromOwn && slices.Contains(f.Plans, lender) {
-			fills = append(fills, Fill{Column: f.Column, From: f.From, Plans: []int{plan}, Cast: f.Cast})
+			f.Plans = []int{plan}
+			fills = append(fills, f)
 		}
 	}
 	return fills
@@ -174,18 +146,6 @@ func (f *Field) size() int {
 		size += child.size()
 	}
 	return size
-}
-
-// lenient returns a copy of f in which any member may be missing or null.
-func lenient(f *Field) *Field {
-	c := *f
-	c.Required = false
-	c.Nullable = true
-	c.Fields = nil
-	for _, child := range f.Fields {
-		c.Fields = append(c.Fields, lenient(child))
-	}
-	return &c
 }
 
 // versionsOf returns the indexes of all versions of p's message, the newest first. A
@@ -251,7 +211,6 @@ func widenMessage(f *Field, others []*Field, filled map[int]filling, inBorrowed 
 			if !inBorrowed {
 				borrowed.defaulted = filled[field.Column] == fromDefault
 				borrowed.Implicit = field.Implicit && borrowed.defaulted
-				borrowed.zeroChanged = borrowed.defaulted && slices.ContainsFunc(theirs, field.hasOtherZero)
 				borrowed.borrowed = true
 			}
 			fields = append(fields, &borrowed)

@@ -47,7 +47,6 @@ func (s *Shredder) keepBeside(f *field, text []byte) {
 	if s.extra.column == nil {
 		return
 	}
-	s.approximate = true
 	i := s.placeOf(f)
 	p := &s.extra.places[i]
 	p.text = s.spell(text)
@@ -57,9 +56,7 @@ func (s *Shredder) keepBeside(f *field, text []byte) {
 
 // noteCoerced follows jsonDrifted. Only a type that the value's own schema declares makes its reading an error.
 func (s *Shredder) noteCoerced(f *field, value []byte) {
-	// Plain JSON follows the latest schema, which an old row may never have had to obey.
-	mayBeOlder := s.followed == nil && s.boundForOldRows != nil
-	if f.borrowed || f.Adopted || s.undeclared || mayBeOlder || f.allows(value) || s.isUnnamed(f) {
+	if f.borrowed || f.Adopted || s.undeclared || s.isLenient() || f.allows(value) || s.isUnnamed(f) {
 		return
 	}
 	if _, size := nonFiniteAt(value); size > 0 && f.OrNumber {
@@ -81,8 +78,7 @@ func (s *Shredder) noteLength(f *field) {
 
 // watchSource has the field under root that f copies look out for the integers that f would round.
 func (f *fill) watchSource(root *field) {
-	isInteger := f.from.Kind == column.Int || f.from.Kind == column.Long
-	if !isInteger || !isFloating(f.to.Kind) && f.Factor != fromNanos {
+	if f.Exact || !isInteger(f.from.Kind) || !isFloating(f.to.Kind) && f.Factor != fromNanos {
 		return
 	}
 	// An optional comes before its branch.
@@ -101,9 +97,7 @@ func (s *Shredder) keepIfRounded(f *field, values int) {
 	for _, by := range f.roundedBy {
 		isExact := n%nanosPerMicro == 0
 		if by.Factor != fromNanos {
-			rounded, _ := convertNumber(n, by.to.Kind, column.Long)
-			back, fits := convertNumber(rounded, column.Long, by.to.Kind)
-			isExact = fits && back == n
+			isExact = isExactIn(by.to.Kind, n)
 		}
 		if !isExact {
 			s.scratch = strconv.AppendInt(s.scratch[:0], n, 10)

@@ -44,25 +44,7 @@ func TestAProtobufValueThatItsCellOnlyApproachesShowsThat(t *testing.T) {
 	}
 }
 
-func TestUnframedProtobufIsNotCutToFitANewerVersion(t *testing.T) {
-	older, newer := protobufFile(1, `message M { int64 n = 1; repeated string tags = 2; }`), protobufFile(2, `message M { int32 n = 1; string tag = 2; }`)
-	const wide, twice = "\x08\x81\x80\x80\x80\x10", "\x12\x01a\x12\x01b"
-	both, alone := unframedTable(t, Layout{Extra: true}, older, newer), unframedTable(t, Layout{Extra: true}, newer)
-	example{"wide", wide, "typed", row{"n": int64(1<<32 + 1)}}.run(t, both)
-	example{"repeated", twice, "typed", row{"tag": nil}}.run(t, both)
-	example{"wide, of no version", wide, noID, nil}.run(t, alone)
-	example{"repeated, of no version", twice, noID, nil}.run(t, alone)
-}
-
-func TestAnUpgradeRereadsOnlyTheTablesThatMayHideInexactCells(t *testing.T) {
-	for _, s := range []Schema{protobufFile(1, orderMessage), {ID: 1, Type: Avro, Text: `"long"`}} {
-		old, err := Evolve(Layout{Extra: true}, []Schema{s})
-		check(t, err)
-		old.Edition = 1
-		l := old.Reviewed(old.Version + 1)
-		l.Version++
-		if rereads := l.Refilled() == l.Version; rereads != (s.Type == Protobuf) || l.SettledSince(0) != l.Version {
-			t.Errorf("%s has the refills %+v", s.Type, l.Refills)
-		}
-	}
+func TestUnframedProtobufThatIsCutToFitItsSchemaHasAnError(t *testing.T) {
+	tb := unframedTable(t, Layout{Extra: true}, protobufFile(2, `message M { int32 n = 1; }`))
+	example{"wide", "\x08\x81\x80\x80\x80\x10", "n: too large", row{"n": int64(1)}}.run(t, tb)
 }

@@ -64,7 +64,7 @@ func TestAnEarlierReleasesPlanForATypeThatIsNamedLikeAKeywordIsMended(t *testing
 	s := Schema{ID: 1, Text: fmt.Sprintf(order, `"error"`)}
 
 	l := Relate(old, old, map[int]Schema{1: s})
-	if b := l.Plans[0].Root.Fields[1]; len(b.Fields) == 0 || !l.ReplacesSince(0) {
+	if b := l.Plans[0].Root.Fields[1]; len(b.Fields) == 0 || l.Refilled() != l.Version {
 		t.Errorf("b is still read as a record without fields, or old rows stay as they are: %+v", l)
 	}
 	if shown, _ := l.Shown(Naming{}); describe(shown) != "a struct<x int>, b struct<x int>" {

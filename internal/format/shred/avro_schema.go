@@ -121,6 +121,7 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 	case t.Kind == column.Binary:
 		t.Size = n.Size
 	case t.Wire == wireEnum:
+		t.fallback = n.EnumDefault
 		t.symbols, t.Symbols = Enum{}, map[int32]string{}
 		for i, symbol := range n.Symbols {
 			t.symbols[symbol] = int32(i)
@@ -154,6 +155,7 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 		if t.Record != 0 && w.declares {
 			field := &n.Fields[i]
 			child.declared = &declaration{names: append([]string{child.Name}, field.Aliases...), defaulted: field.Default != nil}
+			child.declared.defaultsToNull = field.HasDefault && field.Default == nil
 			child.declared.field = func() *avro.SchemaField { return field }
 		}
 		parent.Fields = append(parent.Fields, child)

@@ -224,7 +224,6 @@ func (b *binder) bind(outer *Field, c *column.Column, parent string) error {
 		c.Precision = f.precision
 	case c.Kind == column.Double && f.Kind == column.Long:
 		f.Kind = column.Double // to JSON, an integer is a number like any other
-		f.Exact = b.layout.Extra
 	}
 	outer.Column, f.Column = c.ID, c.ID
 	if f.symbols != nil {

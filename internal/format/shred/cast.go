@@ -1,9 +1,11 @@
 package shred
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"math/big"
+	"strconv"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -21,9 +23,13 @@ const (
 func (f *fill) castsSoundly() bool {
 	to, from := f.to, f.from
 	switch {
+	case f.Exact:
+		return isFloating(to.Kind) && isInteger(from.Kind)
 	case f.Factor != 0:
 		return (f.Factor == 1 || f.Factor == microsPerMilli || f.Factor == fromNanos) && isTime(to.Kind) && isNumber(from.Kind)
 	case to.Kind == column.String, to.Kind == column.Double && from.Kind == column.Decimal:
+		return true
+	case isInteger(to.Kind) && (from.Kind == column.Boolean || from.Kind == column.String && f.Symbols != nil):
 		return true
 	case to.Kind == column.List && from.Kind == column.List:
 		return true
@@ -34,8 +40,17 @@ func (f *fill) castsSoundly() bool {
 }
 
 // addCast is addConverted for the further pairs of types that mix.holds allows, other than text.
-func addCast(to *column.Vector, rep uint8, from *column.Vector, value int, factor int64) (fits bool) {
-	switch kind := to.Leaf.Kind; {
+func addCast(to *column.Vector, rep uint8, from *column.Vector, value int, f *Fill) (fits bool) {
+	switch kind, factor := to.Leaf.Kind, f.Factor; {
+	case f.Exact && !isExactIn(kind, from.Numbers[value]):
+		return false
+	case f.Cast && isInteger(kind) && from.Leaf.Kind == column.String: // an enum's symbol, or its digits
+		symbol := string(from.At(value))
+		n, err := strconv.ParseInt(cmp.Or(f.Symbols[symbol], symbol), 10, 32)
+		if err == nil {
+			to.AddNumber(rep, n)
+		}
+		return err == nil
 	case factor == fromNanos:
 		micros, _ := floorDivide(from.Numbers[value], nanosPerMicro)
 		to.AddNumber(rep, micros)
@@ -61,7 +76,7 @@ func addCast(to *column.Vector, rep uint8, from *column.Vector, value int, facto
 
 // copyAsText gives a string column the text of each of the row's instances of a field. That of a
 // struct, a list or a map is JSON, and that of a union is its branch's.
-func (s *Shredder) copyAsText(to *column.Vector, from *field) {
+func (s *Shredder) copyAsText(to *column.Vector, from *field, symbols map[string]string) {
 	p := cellPrinter{vectors: s.vectors, lo: from.node.Lo, room: maxTextBytes}
 	for leaf := from.node.Lo; leaf < from.node.Hi; leaf++ {
 		p.at = append(p.at, lastRow(&s.vectors[leaf]))
@@ -72,12 +87,17 @@ func (s *Shredder) copyAsText(to *column.Vector, from *field) {
 		p.value(from, true)
 		s.scratch = p.out
 		p.room -= len(p.out)
+		l.def -= from.node.Def - to.Leaf.Def // they differ only for a Branch
+		symbol, isRecoded := symbols[string(p.out)]
 		switch {
-		case l.def < from.node.Def:
+		case l.def < to.Leaf.Def:
 			to.AddLevels(l.rep, l.def)
 		case p.room < 0:
 			to.AddLevels(l.rep, l.def-1)
 			s.noteLack(from.path, "too long as text")
+		case isRecoded:
+			to.AddBytes(l.rep, []byte(symbol))
+			p.room -= len(symbol)
 		default:
 			to.AddBytes(l.rep, s.asSymbol(p.out, from, to.Leaf.ID))
 		}

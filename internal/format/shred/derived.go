@@ -15,7 +15,7 @@ import (
 // the columns of its newest file, which must have grown from known. That may be the zero Layout.
 func Derived(known, files Layout, version int) Layout {
 	l, lastID := files, 0
-	if known.readsValues() && known.Edition >= plansEdition {
+	if known.readsValues() && known.Edition >= namesEdition {
 		l, lastID = known, column.LastID(known.Typed)
 		l.Typed = files.Typed
 		l.Enums = files.Enums
@@ -123,18 +123,27 @@ func (f *Field) keepOnly(ids map[int]bool) bool {
 	return len(needed) > 0
 }
 
-// HasOrphans reports whether l has a column of which only a lost layout could tell what it is for. Until the
-// topic's schemas are tied to that, nothing says whether older rows lack a default or a renamed field there.
-func (l Layout) HasOrphans() bool {
+// HasOrphans reports whether l has any Orphans. Until the topic's schemas are tied
+// to those, nothing says whether older rows lack a default or a renamed field there.
+func (l Layout) HasOrphans() bool { return len(l.Orphans()) > 0 }
+
+// Orphans returns the outermost columns of which only a lost layout could tell what they are for.
+func (l Layout) Orphans() (ids []int) {
 	bound := l.boundColumns()
-	var isOrphan func(c column.Column) bool
-	isOrphan = func(c column.Column) bool {
-		if l.Made[c.ID] != "" || slices.Contains(l.Retired, c.ID) || c.Name == KeyColumn && len(l.Keys) > 0 {
-			return false
+	var visit func(columns []column.Column)
+	visit = func(columns []column.Column) {
+		for _, c := range columns {
+			switch {
+			case l.Made[c.ID] != "" || slices.Contains(l.Retired, c.ID) || c.Name == KeyColumn && len(l.Keys) > 0:
+			case bound[c.ID]:
+				visit(c.Children)
+			default:
+				ids = append(ids, c.ID)
+			}
 		}
-		return !bound[c.ID] || slices.ContainsFunc(c.Children, isOrphan)
 	}
-	return slices.ContainsFunc(l.Typed, isOrphan)
+	visit(l.Typed)
+	return ids
 }
 
 // bindOrphans gives an inferred field a member for each column under it that a lost layout had one for, and
@@ -170,7 +179,7 @@ func (l Layout) isSoleColumnOfMember(c column.Column, siblings []column.Column) 
 
 // inferredFieldFor returns the field that inference would have made c for, or nil if it makes no such column.
 func (l Layout) inferredFieldFor(c column.Column) *Field {
-	f := &Field{Name: c.Name, Column: c.ID, Kind: c.Kind, Nullable: !c.Required, Exact: c.Kind == column.Double}
+	f := &Field{Name: c.Name, Column: c.ID, Kind: c.Kind, Nullable: !c.Required}
 	var possible bool
 	switch c.Kind {
 	case column.String, column.Boolean, column.Long, column.Double:

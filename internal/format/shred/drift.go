@@ -1,8 +1,6 @@
 package shred
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -12,36 +10,8 @@ import (
 // any value as its text. A value that has no such reading is a mismatch: it goes to _kafka_extra, and
 // its row gets an error that names the field.
 //
-// An inferred type is only a guess. So once a column's mismatches are more than stray, it is marked
-// as Drifted, and its name moves to a column of text: see claim.go.
-
-// Mismatches are more than stray if there are maxStrays within strayWindowMs, not counting those that
-// are fewer than one in strayShare of the rows that were folded with them.
-const (
-	maxStrays     = 10
-	strayWindowMs = 24 * 60 * 60 * 1000
-	strayShare    = 100
-	// maxStrayColumns bounds the columns whose strays a Layout remembers.
-	maxStrayColumns = 32
-)
-
-// An EventID tells one event of a table from all others. Counting would not do for mismatches:
-// `live`, a fold and each backfill all meet the same event.
-type EventID struct {
-	CommitMs  int64 `json:"commit_ms"`
-	Partition int32 `json:"partition"`
-	Offset    int64 `json:"offset"`
-}
-
-func compareEvents(a, b EventID) int {
-	return cmp.Or(cmp.Compare(a.CommitMs, b.CommitMs), cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Offset, b.Offset))
-}
-
-// A tally is what a Survey has seen of one column's mismatches.
-type tally struct {
-	rows, lastRow int
-	events        []EventID // the first maxStrays
-}
+// One such value must not take a name from all other rows, and text is no home for numbers: max("9", "100") is "9".
+// So the name stays where it is, but for the cases of outgrow.go.
 
 // noteMismatch gives the row an error, unless it turns out to have another. A column that does not have
 // its field's name may lack any value, so there it does nothing.
@@ -50,12 +20,7 @@ func (s *Shredder) noteMismatch(f *field, value []byte) {
 		return
 	}
 	s.noteLack(f.path, jsonExpectations[f.Kind])
-	if f.allows(value) {
-		s.sighted.addOutgrown(f.node.ID)
-	}
-	if s.survey != nil && s.canInfer {
-		s.survey.addMismatch(f.node.ID, s.Event)
-	}
+	s.noteOutgrown(f, value)
 }
 
 func (s *Shredder) isUnnamed(f *field) bool {
@@ -111,76 +76,8 @@ func (f *field) noteForeign(reason string, counts func(*column.Node) bool) {
 
 // isBeyondJSON reports whether no plan for JSON has a member of n's name, so that no row can borrow it.
 func (s *Shredder) isBeyondJSON(n *column.Node) bool {
-	// An old row keeps the cell that a lost plan gave it.
-	if s.boundForOldRows != nil && !s.boundForOldRows[n.ID] {
-		return false
-	}
 	isWholeValue := slices.ContainsFunc(s.members.columns[jsonMember{wholeValue, bareName}], func(f *Field) bool { return f.Column == n.ID })
 	return !isWholeValue && len(s.members.columns[jsonMember{n.Parent.ID, n.Name}]) == 0
-}
-
-func (v *Survey) addMismatch(id int, event EventID) {
-	if v.mismatches == nil {
-		v.mismatches = map[int]*tally{}
-	}
-	t := cmp.Or(v.mismatches[id], new(tally))
-	v.mismatches[id] = t
-	row := v.rows + 1 // it is counted when it ends
-	if t.lastRow == row {
-		return
-	}
-	t.lastRow = row
-	t.rows++
-	if len(t.events) < maxStrays {
-		t.events = append(t.events, event)
-	}
-}
-
-// hasStrays reports whether any column's mismatches count towards its drift.
-func (v *Survey) hasStrays() bool {
-	for _, t := range v.mismatches {
-		if t.rows*strayShare >= v.rows {
-			return true
-		}
-	}
-	return false
-}
-
-// addStrays takes in a survey's mismatches, and reports whether that changed l. It changes no map or slice that l had.
-func (l *Layout) addStrays(v *Survey) (changed bool) {
-	strays := map[int][]EventID{}
-	maps.Copy(strays, l.Strays)
-	for _, id := range slices.Sorted(maps.Keys(v.mismatches)) {
-		t := v.mismatches[id]
-		if t.rows*strayShare < v.rows || slices.Contains(l.Drifted, id) {
-			continue
-		}
-		events := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(strays[id], t.events)), compareEvents))
-		newestMs := events[len(events)-1].CommitMs
-		events = slices.DeleteFunc(events, func(e EventID) bool { return e.CommitMs < newestMs-strayWindowMs })
-		if t.rows >= maxStrays || len(events) >= maxStrays {
-			l.Drifted = append(slices.Clip(l.Drifted), id)
-			delete(strays, id)
-			changed = true
-			continue
-		}
-		if _, known := strays[id]; known || makeRoom(strays, newestMs) {
-			changed = changed || !slices.Equal(events, strays[id])
-			strays[id] = events
-		}
-	}
-	if changed {
-		l.Strays = strays
-	}
-	return changed
-}
-
-// makeRoom forgets the columns whose strays no longer count, and reports whether there is room for another.
-func makeRoom(strays map[int][]EventID, nowMs int64) bool {
-	maps.DeleteFunc(strays, func(_ int, events []EventID) bool {
-		return len(events) == 0 || events[len(events)-1].CommitMs < nowMs-strayWindowMs
-	})
-	return len(strays) < maxStrayColumns
 }
 
 // jsonDrifted reads a value that is not of f's type as one that is. It reports false, having added

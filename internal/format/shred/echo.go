@@ -31,8 +31,6 @@ type jsonMembers struct {
 	names map[int][]string
 	// columns has a Field for each column of a member, the newest first.
 	columns map[jsonMember][]*Field
-	// rounding tells, by id, whether some plan lets a column round an integer. Plain JSON may have been shown so.
-	rounding map[int]bool
 }
 
 type jsonMember struct {
@@ -50,7 +48,7 @@ func newJSONMembers(l Layout) *jsonMembers {
 	if l.Inferred != nil {
 		roots = append(roots, l.Inferred)
 	}
-	all := &jsonMembers{names: map[int][]string{}, columns: map[jsonMember][]*Field{}, rounding: map[int]bool{}}
+	all := &jsonMembers{names: map[int][]string{}, columns: map[jsonMember][]*Field{}}
 	all.merge(roots)
 	for _, e := range l.Echoes {
 		if e.Field == nil {
@@ -94,8 +92,6 @@ func (all *jsonMembers) merge(versions []*Field) *Field {
 	merged.Required = false
 	merged.Nullable = true
 	merged.borrowed = true
-	all.rounding[merged.Column] = slices.ContainsFunc(versions, func(f *Field) bool { return !f.Exact })
-	merged.Exact = !all.rounding[merged.Column]
 	merged.Fields = nil
 	listed := map[[2]int]bool{} // by the ids of a struct and a column
 	for _, version := range versions {
@@ -123,7 +119,6 @@ func (all *jsonMembers) widen(f *Field) *Field {
 	wide := *f
 	wide.Fields = nil
 	names, ids := map[string]bool{}, map[int]bool{}
-	wide.Exact = f.Exact && !all.rounding[f.Column]
 	for _, child := range f.Fields {
 		wide.Fields = append(wide.Fields, all.widen(child))
 		names[child.Name] = true
@@ -266,17 +261,6 @@ func (s *Shredder) echo(f *field, rep uint8) {
 		}
 		s.counts = s.counts[:base]
 	}
-}
-
-// noteRounded has the plan's own long keep a number in _kafka_extra, if queries find it in an echo that rounds it.
-func (s *Shredder) noteRounded(f *field, start int) {
-	if keepsItself := s.extra.column != nil; keepsItself || s.isUnnamed(f) {
-		return
-	}
-	if s.rounded == nil {
-		s.rounded = map[int]bool{}
-	}
-	s.rounded[start] = true
 }
 
 // walkUnseen is jsonValue without any effect but on f's columns, and on the row's cost. It

@@ -30,6 +30,7 @@ type field struct {
 	respelled   map[string]*field // the borrowed members, by their names in one case: see namesakes.go
 	foreign     map[string]string // likewise, why a member's column stays null: see noteForeign
 	echoes      []*field          // the other columns of this member: see echo.go
+	defaults    []*jsonDefault    // for its absent members: see json_defaults.go
 	echoed      bool              // one of them holds the whole of its latest value
 
 	// For Protobuf.

@@ -20,7 +20,7 @@ import (
 // A Fill gives a column, in the rows of some plans that lack it, what another has or a default.
 type Fill struct {
 	Column int   `json:"column"`
-	Plans  []int `json:"plans"` // indexes into the Layout's
+	Plans  []int `json:"plans"` // indexes into the Layout's; a default may have inferredPlan, for all JSON
 
 	// From is the column to copy. Of a struct, a list or a map it gives only the
 	// instances and the keys: the columns under those have Fills of their own. A
@@ -29,9 +29,13 @@ type Fill struct {
 	// Cast lets the two be of any types that mix.holds allows: see cast.go. Factor turns a number into a time.
 	Cast   bool  `json:"cast,omitempty"`
 	Factor int64 `json:"factor,omitempty"`
-	// Branch is the record that From lies in, if Column lies as deep in the whole row: see lift.go.
+	// Exact says that an integer which Column would round does not fit.
+	Exact bool `json:"exact,omitempty"`
+	// Symbols has what the readers of a later version get for some symbols of an enum.
+	Symbols map[string]string `json:"symbols,omitempty"`
+	// Branch is a record in a union that is the whole value. From lies in it, and Column as deep in the whole row.
 	Branch int `json:"branch,omitempty"`
-	// Lowers says that it is Column which lies in the Branch, or is that: see lower.go.
+	// Lowers says that it is Column which lies in the Branch, or is that.
 	Lowers bool `json:"lowers,omitempty"`
 
 	// Without From, Default is a value in Avro's encoding, of the type that Column has in plan DefaultOf.
@@ -40,6 +44,8 @@ type Fill struct {
 	DefaultOf int    `json:"default_of,omitempty"`
 	// DeclaredIn is the column that the default's field has in that plan, if that is not Column.
 	DeclaredIn int `json:"declared_in,omitempty"`
+	// Text takes the place of those, if Column has another type than the field. It is the default as JSON.
+	Text string `json:"text,omitempty"`
 }
 
 // origins has, for each column that one plan's rows have, the id of the column whose instances it shares.
@@ -56,17 +62,6 @@ func (o origins) addOwn(f *Field) {
 	o[f.Column] = f.Column
 	for _, child := range f.Fields {
 		o.addOwn(child)
-	}
-}
-
-// addColumn adds n, which may be nil, and all under it.
-func (o origins) addColumn(n *column.Node) {
-	if n == nil {
-		return
-	}
-	o[n.ID] = n.ID
-	for _, child := range n.Children {
-		o.addColumn(child)
 	}
 }
 
@@ -133,7 +128,9 @@ func narrows(to, from *column.Column) bool {
 	return to.Kind == column.Int && from.Kind == column.Long
 }
 
-func isNumber(k column.Kind) bool { return k == column.Int || k == column.Long || isFloating(k) }
+func isNumber(k column.Kind) bool { return isInteger(k) || isFloating(k) }
+
+func isInteger(k column.Kind) bool { return k == column.Int || k == column.Long }
 
 func isFloating(k column.Kind) bool { return k == column.Float || k == column.Double }
 
@@ -158,6 +155,13 @@ func convertNumber(n int64, to, from column.Kind) (_ int64, fits bool) {
 		n = int64(f)
 	}
 	return n, to == column.Long || n == int64(int32(n))
+}
+
+// isExactIn reports whether a float or a double holds an integer without rounding.
+func isExactIn(kind column.Kind, n int64) bool {
+	rounded, _ := convertNumber(n, kind, column.Long)
+	back, fits := convertNumber(rounded, column.Long, kind)
+	return fits && back == n
 }
 
 // A fill is a Fill tied to one Shredder. Plans share it.
@@ -187,10 +191,7 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	for i := range l.Fills {
 		f := &fill{Fill: &l.Fills[i], to: typedNode(s.tree, l.Fills[i].Column), from: typedNode(s.tree, l.Fills[i].From)}
 		f.branch = typedNode(s.tree, f.Branch)
-		if f.to != nil && f.From == 0 && uint(f.DefaultOf) < uint(len(roots)) && l.Plans[f.DefaultOf].Type != JSON {
-			f.declared = s.compileDeclared(f, roots[f.DefaultOf])
-			f.records = l.Plans[f.DefaultOf].Records
-		}
+		s.compileDefault(f, l, roots)
 		for _, p := range f.Plans {
 			if f.to == nil || uint(p) >= uint(len(l.Plans)) {
 				continue
@@ -200,8 +201,12 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 			}
 			switch {
 			case f.branch != nil:
-				if f.Lowers && f.lowersSoundly() || !f.Lowers && f.liftsSoundly() {
-					lifts[p] = append(lifts[p], f)
+				shifted := *f
+				if f.from != nil {
+					shifted.source = findIn(f.from, roots[p:p+1], roots)
+				}
+				if shifted.shiftsSoundly() {
+					lifts[p] = append(lifts[p], &shifted)
 				}
 			case f.from != nil && f.Cast:
 				cast := *f
@@ -229,6 +234,18 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	return completions
 }
 
+// compileDefault sets f.declared if f gives a default, and suits its column.
+func (s *Shredder) compileDefault(f *fill, l Layout, roots []*field) {
+	switch {
+	case f.to == nil || f.From != 0:
+	case f.Text != "":
+		f.declared, _ = s.compile(jsonFieldFor(f.to), f.to, f.to.Name)
+	case uint(f.DefaultOf) < uint(len(roots)) && l.Plans[f.DefaultOf].Type != JSON:
+		f.declared = s.compileDeclared(f, roots[f.DefaultOf])
+		f.records = l.Plans[f.DefaultOf].Records
+	}
+}
+
 // compileDeclared returns the field under root that has f's default, such that it writes f's column, or nil.
 func (s *Shredder) compileDeclared(f *fill, root *field) *field {
 	if f.DeclaredIn == 0 {
@@ -247,7 +264,7 @@ func (s *Shredder) compileDeclared(f *fill, root *field) *field {
 	return compiled
 }
 
-// movedTo returns a copy of f, which fills from, that fills to. It returns nil unless they have the same type, with no struct in it.
+// movedTo returns a copy of f, which fills from, that fills to. It returns nil unless to is of the same type or a wider one, with no struct in it.
 func (f *Field) movedTo(from, to *column.Node) *Field {
 	ids := map[int]int{}
 	if !pairColumns(ids, from.Column, to.Column) {
@@ -257,7 +274,7 @@ func (f *Field) movedTo(from, to *column.Node) *Field {
 }
 
 func pairColumns(ids map[int]int, from, to *column.Column) (alike bool) {
-	if from.Kind == column.Struct || from.Type() != to.Type() || len(from.Children) != len(to.Children) {
+	if from.Kind == column.Struct || from.Type() != to.Type() && (from.Kind == column.Decimal || !to.Holds(from)) || len(from.Children) != len(to.Children) {
 		return false
 	}
 	ids[from.ID] = to.ID
@@ -284,12 +301,6 @@ func (c *completion) add(f *fill) {
 	for leaf := f.to.Lo; leaf < f.to.Hi; leaf++ {
 		c.leaves = append(c.leaves, leaf)
 	}
-}
-
-// touches reports whether any fill writes a leaf, or copies it.
-func (c *completion) touches(leaf *column.Node) bool {
-	covers := func(n *column.Node) bool { return n != nil && n.Lo <= leaf.Lo && leaf.Lo < n.Hi }
-	return slices.ContainsFunc(c.fills, func(f *fill) bool { return covers(f.to) || covers(f.from) })
 }
 
 func typedNode(tree *column.Tree, id int) *column.Node {
@@ -335,15 +346,18 @@ func (s *Shredder) complete(c completion) {
 		case f.declared != nil:
 			s.fillDefault(f)
 		case f.Cast && f.to.Kind == column.String:
-			s.copyAsText(&s.vectors[f.to.Lo], f.source)
+			s.copyAsText(&s.vectors[f.to.Lo], f.source, f.Symbols)
 		case f.to.Nested():
 			s.copyInstances(f.to, f.from)
 		case f.from.Nested():
 			s.markInstances(&s.vectors[f.to.Lo], f.from)
 		default:
-			heldAll := s.copyCells(&s.vectors[f.to.Lo], &s.vectors[f.from.Lo], f.Factor)
+			heldAll := s.copyCells(&s.vectors[f.to.Lo], &s.vectors[f.from.Lo], f.Fill)
 			if !heldAll && f.Cast {
 				s.noteLack(f.source.path, "out of the range of its latest type")
+			}
+			if !heldAll && f.Exact {
+				s.sighted.addOutgrown(f.to.ID)
 			}
 			if v := &s.vectors[f.to.Lo]; f.doubted && v.Values() > lastRow(v).Value {
 				s.noteLack(f.source.path, "it has no unit, and other versions give it different ones")
@@ -403,7 +417,7 @@ func (s *Shredder) copyInstances(to, from *column.Node) {
 	for leaf := to.Lo; leaf < to.Hi; leaf++ {
 		v := &s.vectors[leaf]
 		if to.Kind == column.Map && leaf == to.Lo {
-			s.copyCells(v, &s.vectors[from.Lo], 0)
+			s.copyCells(v, &s.vectors[from.Lo], new(Fill))
 			continue
 		}
 		v.Undo(0)
@@ -422,14 +436,14 @@ func (s *Shredder) markInstances(to *column.Vector, from *column.Node) {
 		if l.def == from.Def {
 			to.AddNumber(l.rep, 1)
 		} else {
-			to.AddLevels(l.rep, l.def)
+			to.AddLevels(l.rep, l.def-(from.Def-to.Leaf.Def))
 		}
 	}
 	s.charge(nil, len(instances))
 }
 
-// copyCells gives a leaf the row's cells of another. One that it cannot hold is null. factor is a Fill's.
-func (s *Shredder) copyCells(to, from *column.Vector, factor int64) (heldAll bool) {
+// copyCells gives a leaf the row's cells of another. One that it cannot hold is null.
+func (s *Shredder) copyCells(to, from *column.Vector, f *Fill) (heldAll bool) {
 	heldAll = true
 	to.Undo(0)
 	start, bytesBefore := lastRow(from), len(to.Bytes)
@@ -441,7 +455,7 @@ func (s *Shredder) copyCells(to, from *column.Vector, factor int64) (heldAll boo
 			to.AddLevels(l.rep, l.def)
 			continue
 		}
-		if !addCast(to, l.rep, from, value, factor) {
+		if !addCast(to, l.rep, from, value, f) {
 			to.AddLevels(l.rep, l.def-1)
 			heldAll = false
 		}
@@ -500,15 +514,57 @@ func (s *Shredder) walkDefault(f *fill, rep uint8) int {
 	s.in, s.at, s.shaped = f.Default, 0, 0
 	s.extra, s.records = extras{}, f.records
 	s.entries, s.maxEntries = 0, entriesPerDefaultByte*max(len(f.Default), smallDefaultBytes)
-	if f.declared.Number != 0 {
+	switch {
+	case f.Text != "":
+		s.in = []byte(f.Text + " ") // a number that ends the input would pass for one that is cut short
+		s.walkUnseen(f.declared, rep)
+	case f.declared.Number != 0:
 		s.endField(f.declared, neverSeen, 0, rep)
-	} else {
+	default:
 		s.avroValue(f.declared, rep)
 	}
-	cost := 1 + s.entries + len(f.Default)/echoBytesPerEntry
+	cost := 1 + s.entries + len(s.in)/echoBytesPerEntry
 
 	s.in, s.at, s.shaped, s.shape, s.unfit = in, at, shaped, s.shape[:shapeBytes], s.unfit[:unfitBytes]
 	s.inexact, s.extra, s.records, s.entries, s.maxEntries = inexact, extra, records, entries, maxEntries
 	s.broken, s.overBound = false, false
 	return cost
+}
+
+// shiftsSoundly checks what a Fill with a Branch relies on, because a Layout is read from storage.
+func (f *fill) shiftsSoundly() bool {
+	contains := func(n *column.Node) bool { return f.branch.Lo <= n.Lo && n.Hi <= f.branch.Hi }
+	switch {
+	case f.branch.Rep != 0 || f.branch.Kind != column.Struct || f.Lowers && !contains(f.to):
+		return false
+	case f.from == nil:
+		return f.Lowers && f.to == f.branch || f.declared != nil && f.to.Parent.Kind == column.Struct
+	case f.to.Rep != f.from.Rep || f.Cast && (f.source == nil || !f.castsSoundly()):
+		return false
+	case !f.Cast && !converts(f.to.Column, f.from.Column):
+		return false
+	case f.to.Def == f.from.Def: // within a default
+		return true
+	case f.Lowers:
+		return f.from.Def+f.branch.Def == f.to.Def
+	}
+	return contains(f.from) && f.to.Def+f.branch.Def == f.from.Def
+}
+
+// hasBranch reports whether the row that was just walked is of some branch of its union.
+func (s *Shredder) hasBranch(branch *column.Node) bool {
+	v := &s.vectors[branch.Lo]
+	return v.Def[lastRow(v).Entry] >= branch.Def
+}
+
+// openBranch makes the row that was just walked one of a branch, with nulls in it.
+func (s *Shredder) openBranch(branch *column.Node) {
+	for n := branch; n.Parent != nil; n = n.Parent {
+		for leaf := n.Lo; leaf < n.Hi; leaf++ {
+			if v := &s.vectors[leaf]; v.Def[lastRow(v).Entry] < n.Def {
+				v.Undo(0)
+				v.AddLevels(0, n.Def)
+			}
+		}
+	}
 }

@@ -7,7 +7,7 @@ import "slices"
 
 // EarlierSchemas returns the ids of the schemas that l has, if an earlier Edition has planned them.
 func (l Layout) EarlierSchemas() (ids []int) {
-	if !l.isOutdated() {
+	if !l.predatesNames() {
 		return nil
 	}
 	for _, p := range l.Plans {

@@ -58,8 +58,7 @@ func Infer(old Layout, v *Survey) Layout {
 		return NoteLeftovers(old, v)
 	}
 	l := inferMembers(old, v)
-	noted := l.noteLeftovers(v, old.Version+1)
-	if l.addStrays(v) || noted {
+	if l.noteLeftovers(v, old.Version+1) {
 		l.Version = old.Version + 1
 	}
 	// Only drift gives a field a second column, whose name another field may then want. A derived layout has forgotten that.
@@ -213,15 +212,18 @@ func (in *inference) list(parent *candidate, name string, seen *sighting) {
 	in.paths[c.path] = true
 	in.listed = append(in.listed, c)
 
+	misfits, all := seen.misfits(usual)
+	isMixed := misfits >= minMixed && misfits*mixedShare >= all
+	isMixedID := usual == typeNumber && c.isID() && (misfits > 0 || seen.fraction && seen.wide)
 	switch {
-	case usual == typeString, seen.isMixed(usual):
+	case usual == typeString, isMixed, isMixedID:
 		c.Kind = column.String
 	case usual == typeBoolean:
 		c.Kind = column.Boolean
 	case usual == typeNumber && isLong(c, seen):
 		c.Kind = column.Long
 	case usual == typeNumber:
-		c.Kind, c.Exact = column.Double, true
+		c.Kind = column.Double
 	case usual == typeArray:
 		c.Kind = column.List
 		in.list(c, "element", cmp.Or(seen.element, new(sighting)))
@@ -240,10 +242,14 @@ func (in *inference) list(parent *candidate, name string, seen *sighting) {
 // doubles, even if only integers were seen: JSON has one kind of number, most
 // serializers write 10.0 as 10, and a long could never take the 12.5 that follows.
 func isLong(c *candidate, seen *sighting) bool {
+	return !seen.fraction && (seen.wide || !seen.small || c.isID())
+}
+
+func (c *candidate) isID() bool {
 	for c.parent.Kind != column.Struct { // an element goes by the name of its list
 		c = c.parent
 	}
-	return !seen.fraction && (seen.wide || !seen.small || isIDName(c.Name))
+	return isIDName(c.Name)
 }
 
 // isIDName accepts such names as id, order_id, orderId and order_ids.

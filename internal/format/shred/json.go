@@ -34,7 +34,7 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 	switch {
 	case c == 'n':
 		s.skipValue(0)
-		if f.addNull(rep); !f.Nullable {
+		if f.addNull(rep); !f.Nullable && !s.isLenient() {
 			s.misfit(f, "must not be null")
 		} else if f.node.Parent != nil {
 			s.emitJSON(opNull, f, start, s.at)
@@ -132,23 +132,17 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 			if f.vector.AddNumber(rep, v); size == 0 {
 				code = opSkip
 			}
-			if s.extra.column != nil && s.rounded[start] {
-				s.keepExact(f, start)
-			} else {
-				s.emitJSON(code, f, start, start+size)
-			}
+			s.emitJSON(code, f, start, start+size)
 		}
 		return ok
 	case column.Double:
 		v, code, decimals, ok := n.double()
 		rounded := ok && n.roundsTo(v)
-		if !ok || f.Exact && rounded && !n.mayBeDouble(code) {
+		// Two ids must never become equal.
+		if !ok || rounded && !n.mayBeDouble(code) {
 			return false
 		}
 		f.vector.AddNumber(rep, int64(math.Float64bits(v)))
-		if rounded {
-			s.noteRounded(f, start)
-		}
 		switch {
 		case s.extra.column != nil && (rounded || n.hasMoreDigitsThan(v, code)):
 			// The schema asks for a double, or the producer may have meant one, so the column has one.
@@ -191,7 +185,6 @@ func (s *Shredder) jsonTime(f *field, rep uint8) bool {
 		}
 		f.vector.AddNumber(rep, micros)
 		if isFinerThanMicros(text) && s.extra.column != nil {
-			s.approximate = true
 			s.keepExact(f, start)
 			return true
 		}

@@ -44,6 +44,7 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 				member = s.namesakeIn(f, name, instance)
 			}
 			if member == nil || s.broken {
+				f.noteUnknownMember(name, instance)
 				s.leftoverMember(f, start, misfits)
 				continue
 			}
@@ -74,7 +75,7 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 	}
 	for i := 0; found < len(f.children); i++ {
 		if member := f.children[i]; member.seen != instance {
-			if member.addNull(rep); member.Required {
+			if member.addNull(rep); member.Required && !s.isLenient() {
 				s.misfit(member, "missing")
 			}
 			for _, echo := range member.echoes {
@@ -84,6 +85,9 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 		}
 	}
 	s.endStruct(f, rep)
+	if f.defaults != nil {
+		s.addJSONDefaults(f, instance, rep)
+	}
 }
 
 // guessMember passes a member's name, if it is an expected one that is spelled as p.

@@ -28,8 +28,8 @@ type Layout struct {
 	// PlainJSON is the id of the schema for values that are not framed, or 0.
 	PlainJSON int `json:"plain_json,omitempty"`
 
-	// Unframed are the ids of the Avro and Protobuf schemas for values that are not framed, the newest first.
-	Unframed []int `json:"unframed,omitempty"`
+	// Unframed tells which schema the values follow that name none, in the order of time: see framing.go.
+	Unframed []ValueSchema `json:"value_schemas,omitempty"`
 	// Foreign are schemas that events have named, and that belong to other topics. They type no row.
 	Foreign []SchemaName `json:"foreign,omitempty"`
 	// ForeignKeys are schemas that keys have named, and that are not among Keys. Only consumers need them.
@@ -56,7 +56,9 @@ type Layout struct {
 	IsJSON map[int]bool `json:"is_json,omitempty"`
 
 	// Related counts the Plans that Relate has seen.
-	Related int      `json:"related,omitempty"`
+	Related int `json:"related,omitempty"`
+	// Newest is the id of the subject's newest version, as Relate last saw it.
+	Newest  int      `json:"newest,omitempty"`
 	Fills   []Fill   `json:"fills,omitempty"`
 	Refills []Refill `json:"refills,omitempty"`
 	// PackedFills takes the place of Fills once those are too many: see pack.go.
@@ -72,7 +74,7 @@ type Layout struct {
 	Gains  []Gain  `json:"gains,omitempty"` // by their Version
 	// Leftovers decide which Gain a new column gets: see complete.go.
 	Leftovers Leftovers `json:"leftovers,omitzero"`
-	// Lacking are the columns that some plan should fill, and there was no room to describe how.
+	// Lacking are the columns that some plan should fill, and no Fill says how.
 	Lacking []int `json:"lacking,omitempty"`
 	// Retired are the columns that only the plans of an earlier Edition filled.
 	Retired []int  `json:"retired,omitempty"`
@@ -83,17 +85,11 @@ type Layout struct {
 	// Members are the columns that rows have shown to be the JSON members of their names. Only a derived layout has any, until it is related.
 	Members []int `json:"members,omitempty"`
 
-	// Drifted are the inferred columns that many values did not fit, and Strays
-	// has the few such events of some others, by id: see drift.go.
-	Drifted []int             `json:"drifted,omitempty"`
-	Strays  map[int][]EventID `json:"strays,omitempty"`
+	// Drifted are the columns whose names have moved on, because of a value that they cannot hold: see outgrow.go.
+	Drifted []int `json:"drifted,omitempty"`
 
 	// isWidened is set only on a Shredder's copy, whose plans have borrowed all that they can.
 	isWidened bool
-	// forNewRows is set likewise, by ForOldRows, to the layout that it was given.
-	forNewRows *Layout
-	// unborrowed is set likewise, to the columns whose fields no plan is to borrow: see zeros.go.
-	unborrowed []int
 }
 
 // An Enum gives the number that stands for each symbol on the wire.
@@ -155,7 +151,6 @@ type Field struct {
 
 	Required bool  `json:"required,omitempty"`  // JSON: a value without it does not fit
 	Nullable bool  `json:"nullable,omitempty"`  // JSON: a value with null for it fits
-	Exact    bool  `json:"exact,omitempty"`     // JSON: an integer that a double would round does not fit
 	Size     int   `json:"size,omitempty"`      // Avro: of a fixed
 	Enum     int   `json:"enum,omitempty"`      // an index into Enums
 	Number   int32 `json:"number,omitempty"`    // Protobuf
@@ -190,15 +185,15 @@ type Field struct {
 	// open says that a JSON Schema takes any value here.
 	open bool
 
-	// declared is set only for Relate.
+	// These are set only for Relate. fallback is the default of an Avro enum.
 	declared *declaration
+	fallback string
+	isChosen bool // see echoWithin
 
 	// borrowed is set only on a Shredder's copies: the value's own schema does not ask for this field.
 	borrowed bool
 	// defaulted is set on such a field if the value's own plan has a Fill that gives it its zero.
 	defaulted bool
-	// zeroChanged is set on a defaulted field if its versions may differ in that zero.
-	zeroChanged bool
 
 	// Evolve moves these into the Layout's columns and Enums.
 	precision, scale int

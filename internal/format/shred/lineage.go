@@ -11,81 +11,18 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// Relate must tell which members of a record's or message's versions are one field. Avro goes by
-// names and Protobuf by numbers, but either may pass from one field to another over the years.
-// A wrong guess puts a value into another field's column for good.
-
-// fieldsOf returns the versions of each field. members are those of parents, in their order.
-func (r *relater) fieldsOf(members, parents []occurrence) (fields [][]occurrence) {
-	if r.layout.Plans[parents[0].plan].Type == Protobuf {
-		return r.protobufFields(members, parents)
-	}
-	for _, namesakes := range groupBy(members, avroNames) {
-		if sharesParent(namesakes) {
-			fields = append(fields, untangle(namesakes)...)
-		} else {
-			fields = append(fields, namesakes)
-		}
-	}
-	if parents[0].stored.value().Wire == wireUnion {
-		return joinBranches(fields)
-	}
-	return fields
-}
-
-// joinBranches takes a branch of a union for an earlier one that has been renamed or retyped. Two that
-// a version has side by side stay apart, since a reader with that version tells them apart.
-func joinBranches(branches [][]occurrence) (joined [][]occurrence) {
-	type place struct{ branch, within int }
-	isIn := map[place]bool{}
-	holders := map[string][]int{} // of each trait, as indexes into joined
-	for _, versions := range branches {
-		var traits []string
-		for _, o := range versions {
-			traits = append(traits, branchTraits(o)...)
-		}
-		slices.Sort(traits)
-		traits = slices.Compact(traits)
-
-		branch := len(joined)
-		for _, trait := range traits {
-			for _, earlier := range holders[trait] {
-				isBeside := func(o occurrence) bool { return isIn[place{earlier, o.within}] }
-				if earlier < branch && !slices.ContainsFunc(versions, isBeside) {
-					branch = earlier
-				}
-			}
-		}
-		if branch == len(joined) {
-			joined = append(joined, nil)
-		}
-		joined[branch] = append(joined[branch], versions...)
-		for _, o := range versions {
-			isIn[place{branch, o.within}] = true
-		}
-		for _, trait := range traits {
-			holders[trait] = append(holders[trait], branch)
-		}
-	}
-	return joined
-}
-
-// branchTraits returns what a branch has in common with those that a reader takes for it.
-func branchTraits(o occurrence) []string {
-	switch f := o.stored; {
-	case isNumber(f.Kind):
-		return []string{"number " + o.unit()}
-	case f.Wire == wireBytes && f.Kind != column.Decimal:
-		return []string{"string or bytes"}
-	case o.parsed != nil && o.parsed.fullName != "" && o.parsed.declared != nil:
-		return append([]string{o.parsed.fullName}, o.parsed.declared.names[1:]...)
-	}
-	return nil
-}
+// Protobuf forbids using a field's number again, and its readers cannot tell when that was done all the same.
+// The versions in between can. This file finds them, so that two fields are never shown as one.
 
 // protobufFields takes a number under a new name for the same field, unless a version
 // between the two has dropped it, or it is encoded in another way. Then it has been reused.
-func (r *relater) protobufFields(members, parents []occurrence) [][]occurrence {
+func (r *relater) protobufFields(versions []*version) [][]*member {
+	var parents []occurrence
+	var members []*member
+	for _, v := range versions {
+		parents = append(parents, v.occurrence)
+		members = append(members, v.members...)
+	}
 	usedSince := map[*Field]int{} // the place in the order of registration from which its number has been in every version
 	var previous map[int32]*Field
 	ordered := r.asRegistered(parents)
@@ -107,8 +44,8 @@ func (r *relater) protobufFields(members, parents []occurrence) [][]occurrence {
 		}
 		previous = current
 	}
-	return groupBy(members, func(o occurrence) []string {
-		f := o.stored
+	return groupBy(members, func(m *member) []string {
+		f := m.stored
 		return []string{fmt.Sprint(f.Number, " named ", f.Name), fmt.Sprint(f.Number, " since ", usedSince[f], " as ", encodingOf(f))}
 	})
 }
@@ -209,121 +146,4 @@ func encodingOf(f *Field) string {
 		return fmt.Sprint(wireNatural)
 	}
 	return fmt.Sprint(f.Wire)
-}
-
-// avroNames returns what a member is known by in other versions, its own name first.
-func avroNames(o occurrence) []string {
-	switch {
-	case o.parsed != nil && o.parsed.fullName != "": // a branch, whose short name others may share
-		return []string{"type " + o.parsed.fullName, fmt.Sprint("column ", o.stored.Column)}
-	case o.parsed != nil && o.parsed.declared.isField():
-		// Names in SQL have no case, so one that changes only in that needs no alias.
-		return append(slices.Clip(o.parsed.declared.names), "in SQL "+column.FoldCase(o.stored.Name))
-	}
-	return []string{o.stored.Name}
-}
-
-// sharesParent reports whether any two members are of one version, and so are different fields.
-func sharesParent(members []occurrence) bool {
-	for i := 1; i < len(members); i++ {
-		if members[i].within == members[i-1].within {
-			return true
-		}
-	}
-	return false
-}
-
-// untangle follows fields that have had each other's names, one version at a time.
-func untangle(members []occurrence) [][]occurrence {
-	l := lineages{bearers: map[string]int{}}
-	for _, version := range groupBy(members, func(o occurrence) []string { return []string{fmt.Sprint(o.within)} }) {
-		// A name that a field has given up leads to it only if its latest one is not claimed.
-		var rest []occurrence
-		for _, o := range version {
-			if field, found := l.continuedBy(o, false); found {
-				l.add(field, o)
-			} else {
-				rest = append(rest, o)
-			}
-		}
-		for _, o := range rest {
-			field, found := l.continuedBy(o, true)
-			if !found {
-				field = len(l.fields)
-				l.fields = append(l.fields, nil)
-			}
-			l.add(field, o)
-		}
-	}
-	return l.fields
-}
-
-// lineages are the fields that untangle has found so far.
-type lineages struct {
-	fields  [][]occurrence
-	bearers map[string]int // the field that last had each name as its own
-}
-
-func (l *lineages) add(field int, o occurrence) {
-	l.fields[field] = append(l.fields[field], o)
-	l.bearers[avroNames(o)[0]] = field
-}
-
-// continuedBy returns the most recent field that goes by one of o's names, and that o's version does not have yet.
-func (l *lineages) continuedBy(o occurrence, byFormerName bool) (field int, found bool) {
-	newest := -1
-	for _, name := range avroNames(o) {
-		bearer, known := l.bearers[name]
-		if !known {
-			continue
-		}
-		last := l.fields[bearer][len(l.fields[bearer])-1]
-		if newest < last.within && last.within < o.within && (byFormerName || avroNames(last)[0] == name) {
-			field = bearer
-			newest = last.within
-		}
-	}
-	return field, newest >= 0
-}
-
-// owners tells whose a column is, among the fields of one parent. Columns go by name, so several may have had it.
-type owners struct {
-	tenures map[int][]tenure // of each column, in order
-	has     map[tenure]bool  // whether a field is in a version
-	// defaultedUntil is, for each field, the rank of the last version that gives it a default.
-	defaultedUntil []int
-}
-
-// A tenure is a field, by its index, in the version of some rank.
-type tenure struct{ field, rank int }
-
-func newOwners(fields [][]occurrence) owners {
-	all := owners{tenures: map[int][]tenure{}, has: map[tenure]bool{}, defaultedUntil: make([]int, len(fields))}
-	for i, field := range fields {
-		for _, o := range field {
-			all.tenures[o.stored.Column] = append(all.tenures[o.stored.Column], tenure{i, o.rank})
-			all.has[tenure{i, o.rank}] = true
-			if o.hasDefault() {
-				all.defaultedUntil[i] = max(all.defaultedUntil[i], o.rank)
-			}
-		}
-	}
-	for id, tenures := range all.tenures {
-		slices.SortStableFunc(tenures, func(a, b tenure) int { return cmp.Compare(a.rank, b.rank) })
-		all.tenures[id] = slices.CompactFunc(tenures, func(a, b tenure) bool { return a.field == b.field })
-	}
-	return all
-}
-
-// of returns the field whose values a column has in the rows of a version, or -1. That is the one that had it
-// last, since queries may have seen those. If the rows have no value of that one, it is the next to take it.
-func (all owners) of(id, rank int) (field int) {
-	tenures := all.tenures[id]
-	later, _ := slices.BinarySearchFunc(tenures, rank+1, func(t tenure, rank int) int { return cmp.Compare(t.rank, rank) })
-	for _, t := range tenures[max(later-1, 0):] {
-		if all.has[tenure{t.field, rank}] || rank < all.defaultedUntil[t.field] {
-			return t.field
-		}
-	}
-	return -1
 }

@@ -140,7 +140,7 @@ func TestPlansForOldRowsDoNotGrowWithVersionsTimesColumns(t *testing.T) {
 		}
 		l, err := Evolve(Layout{Extra: true}, schemas)
 		check(t, err)
-		plans, fields := l.ForOldRows().Plans, 0
+		plans, fields := l.widened().Plans, 0
 		for _, p := range plans {
 			fields += len(p.Root.Fields)
 		}
@@ -204,11 +204,11 @@ func TestWhatAColumnRoundsOrLacksIsInExtra(t *testing.T) {
 		Schema{ID: 2, Type: JSON, Text: `{"properties":{"a":{"type":"number"},"was":{"type":"integer"},"text":{"type":"string"},
 			"l":{"items":{"type":"number"}},"at":{"type":"string","format":"date-time"}},"if":{},"then":{"properties":{"b":{"type":"integer"}}}}`})
 	for _, e := range []example{
-		{"a number", `{"a":` + big + `,"l":[1,` + big + `,2]}`, "typed", row{"a": float64(1 << 53), "_kafka_extra": `{"a":` + big + `,"l":[null,` + big + `]}`}},
+		{"a number", `{"a":` + big + `,"l":[1,` + big + `,2]}`, "a: not a number that fits a double", row{"a": nil, "_kafka_extra": `{"a":` + big + `,"l":[null,` + big + `]}`}},
 		{"one that it keeps", `{"a":9007199254740992}`, "typed", row{"a": float64(1 << 53), "_kafka_extra": nil}},
 		{"an integer in a double", string(frame(2)) + `{"was":` + big + `}`, "was: not a number that fits a double", row{"was": nil, "_kafka_extra": `{"was":` + big + `}`}},
-		{"plain JSON, which the first version may have shown", `{"was":` + big + `}`, "typed", row{"was": float64(1 << 53), "_kafka_extra": `{"was":` + big + `}`}},
-		{"an echo that rounds", `{"text":` + big + `}`, "typed", row{"text": float64(1 << 53), "text_string": big}},
+		{"plain JSON", `{"was":` + big + `}`, "was: not a number that fits a double", row{"was": nil, "_kafka_extra": `{"was":` + big + `}`}},
+		{"an echo that would round", `{"text":` + big + `}`, "typed", row{"text": nil, "text_string": big}},
 		{"under then", `{"b":1}`, "typed", row{"_kafka_extra": `{"b":1}`}},
 		{"a time before the year 1", `{"at":"0001-01-01T00:00:00+01:00"}`, "at: not a date and time", row{"at": nil, "_kafka_extra": `{"at":"0001-01-01T00:00:00+01:00"}`}},
 	} {

@@ -25,11 +25,29 @@ type Claim struct {
 	// Column has every value once its Gain is done. It is 0 if no type can hold them all.
 	Column int `json:"column,omitempty"`
 
+	// If either of these is set, no column gets the name. RenamedTo is what later versions call the field.
+	RenamedTo string `json:"renamed_to,omitempty"`
+	Doubt     doubt  `json:"doubt,omitempty"`
+	// Parts are the columns that have the field's values, if none gets its name.
+	Parts []int `json:"parts,omitempty"`
+
 	// Was had the name before the Layout of version Since. It may keep it until Column has caught up, for
 	// as long as no row has a value that it lacks. It is 0 if files' statistics could not tell that.
 	Was   int `json:"was,omitempty"`
 	Since int `json:"since,omitempty"`
 }
+
+// A doubt is why no decoder defines what a name is to show. The numbers are stored.
+type doubt uint8
+
+const (
+	noDoubt    doubt = iota
+	doubtField       // some rows have a member that may be the field, or may not
+	doubtType        // it is no text, and only text holds all that it has been
+)
+
+// isWithheld reports whether c's name is away whatever the table's rows are.
+func (c Claim) isWithheld() bool { return c.RenamedTo != "" || c.Doubt != noDoubt }
 
 // A Gain lists columns that may lack values in rows which were last shredded before the Layout of some version.
 type Gain struct {
@@ -64,6 +82,9 @@ const (
 	reasonBackfill = "older rows are being backfilled, and the name returns when that is done"
 	reasonNoType   = "no one type holds all its values, or they are in different units"
 	reasonNoRoom   = "the table cannot fill it in for other versions of the schema"
+	reasonRenamed  = "the field has been renamed %s, which has its values"
+	reasonField    = "the schemas do not tell which field of older rows it is"
+	reasonType     = "its type does not hold all the values that it has had, and text does"
 	reasonTwin     = "engines cannot tell it from another field's name, so its column has its id after it"
 )
 
@@ -204,14 +225,18 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 	claimed := map[string]int{} // by the name in one case: the column that has it, or 0
 	// The struct may be shown under another name than it has in the files, so its members' paths are noted again.
 	for _, c := range columns {
-		isFree := slices.ContainsFunc(v.claims[parentID], func(claim Claim) bool { return claim.Column == c.ID })
+		isFree := slices.ContainsFunc(v.claims[parentID], func(claim Claim) bool { return claim.Column == c.ID && !claim.isWithheld() })
 		v.paths[column.FoldCase(dotted(path, c.Name))] = !isFree
 	}
 	for _, c := range v.claims[parentID] {
 		v.paths[column.FoldCase(dotted(path, c.Name))] = true
 	}
+	parts := map[int][]int{} // the columns with the values of each Absence, by its index
 	for _, c := range v.claims[parentID] {
 		claimed[column.FoldCase(c.Name)] = v.grant(c, names, path)
+		if claimed[column.FoldCase(c.Name)] == 0 {
+			parts[len(v.away)-1] = c.Parts
+		}
 	}
 
 	for _, c := range columns {
@@ -224,6 +249,9 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 		case isClaimed:
 			c.Name = v.makeUp(path, c.Name+"_"+string(c.Kind))
 		case v.flaw(c.ID) != "":
+			if v.lacking[c.ID] {
+				parts[len(v.away)] = []int{c.ID}
+			}
 			v.away = append(v.away, Absence{dotted(path, c.Name), v.flaw(c.ID)})
 			c.Name = v.makeUp(path, c.Name+column.IncompleteSuffix)
 		}
@@ -231,6 +259,9 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 			c.Name = SafeName(c.Name, c.ID)
 		}
 		shown = append(shown, v.within(c, dotted(path, c.Name)))
+	}
+	for i, ids := range parts {
+		v.away[i].Reason += whereToLook(shown, ids, path)
 	}
 	if len(shown) == 0 && parentID != 0 { // a struct needs a member, even if all have been retired
 		return columns
@@ -249,15 +280,43 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 	return shown
 }
 
+// whereToLook returns the end of a reason, with the names of some of a struct's columns.
+func whereToLook(shown []column.Column, ids []int, path string) string {
+	var names []string
+	for _, c := range shown {
+		if slices.Contains(ids, c.ID) {
+			names = append(names, dotted(path, c.Name))
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "; look for its values in " + strings.Join(names, ", ")
+}
+
+// reason returns why c isWithheld.
+func (c Claim) reason(path string) string {
+	switch {
+	case c.RenamedTo != "":
+		return fmt.Sprintf(reasonRenamed, dotted(path, c.RenamedTo))
+	case c.Doubt == doubtType:
+		return reasonType
+	}
+	return reasonField
+}
+
 // grant adds a Claim's columns to names, and returns the one that has its name, or 0.
 func (v *view) grant(c Claim, names map[int]string, path string) (holder int) {
 	flaw := v.flaw(c.Column)
-	if flaw == "" {
+	if flaw == "" && !c.isWithheld() {
 		names[c.Column] = c.Name
 		return c.Column
 	}
-	if c.Column != 0 {
+	if c.Column != 0 && flaw != "" {
 		names[c.Column] = v.makeUp(path, c.Name+column.IncompleteSuffix)
+	}
+	if c.isWithheld() {
+		flaw = c.reason(path)
 	}
 	if v.keeps && flaw == reasonBackfill && v.pending[c.Column] == c.Since && v.flaw(c.Was) == "" {
 		names[c.Was] = c.Name

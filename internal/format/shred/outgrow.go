@@ -11,6 +11,8 @@ import (
 // hold: a fraction where a long was guessed, or an integer that a double would round. Such a value is no
 // stray, so the first one makes its column Drifted, and the name moves to a column that holds it. The same
 // goes for a type beside an alternative that takes anything, as in anyOf: [integer, {}].
+// And it goes for an id, which nobody adds up: its name moves to text at the first value that its number cannot be.
+// Any other number that only text can hold is withheld: see isTextForOtherType.
 //
 // Giving the name to the schema's type at once is simpler. But that would round the ids in a long
 // for a schema that calls them numbers, and rewrite every table whose schema says "integer".
@@ -87,6 +89,69 @@ func (f *Field) allows(value []byte) bool {
 	return fits
 }
 
+// guessedIDs returns the columns that inference has made longs, and whose names are those of ids.
+func (l Layout) guessedIDs() map[int]bool {
+	ids := map[int]bool{}
+	if l.Inferred == nil {
+		return ids
+	}
+	l.Inferred.each(func(f *Field) {
+		if leaf := f.leaf(); leaf.Kind == column.Long && isIDName(f.Name) {
+			ids[leaf.Column] = true
+		}
+	})
+	return ids
+}
+
+// narrowedColumns returns the longs that are filled in place of a double which has been outgrown.
+func (l Layout) narrowedColumns(members *jsonMembers) map[int]bool {
+	narrowed := map[int]bool{}
+	if len(l.Drifted) == 0 {
+		return narrowed
+	}
+	isOutgrown := func(f *Field) bool {
+		return f.leaf().Kind == column.Double && slices.Contains(l.Drifted, f.leaf().Column)
+	}
+	for _, columns := range members.columns {
+		if !slices.ContainsFunc(columns, isOutgrown) {
+			continue
+		}
+		for _, f := range columns {
+			narrowed[f.leaf().Column] = f.leaf().Kind == column.Long
+		}
+	}
+	return narrowed
+}
+
+// leaf returns what a JSON list or map holds, at any depth, or else f.
+func (f *Field) leaf() *Field {
+	for (f.Kind == column.List || f.Kind == column.Map) && len(f.Fields) > 0 {
+		f = f.Fields[len(f.Fields)-1]
+	}
+	return f
+}
+
+// noteOutgrown tells the survey if a value that does not fit f must have a place all the same.
+func (s *Shredder) noteOutgrown(f *field, value []byte) {
+	// The only number that does not fit a double is one that it would change.
+	wouldRound := f.Kind == column.Double && new(number).scan(value)
+	isGuessed := s.followed == nil && s.plain == nil || f.Adopted
+	hasFraction := s.narrowed[f.Column] && new(number).scan(value)
+	if wouldRound && (f.isID() || !isGuessed) || isGuessed && s.guessedIDs[f.Column] || hasFraction || f.allows(value) {
+		s.sighted.addOutgrown(f.node.ID)
+	}
+}
+
+func (f *field) isID() bool {
+	for f.parent != nil && f.parent.Kind != column.Struct { // an element goes by the name of its list
+		f = f.parent
+	}
+	return isIDName(f.Name)
+}
+
+// HasOutgrown reports whether some value needs its field's name on another column.
+func (v *Survey) HasOutgrown() bool { return len(v.outgrown) > 0 }
+
 func (v *Survey) addOutgrown(id int) {
 	if v == nil {
 		return
@@ -98,12 +163,12 @@ func (v *Survey) addOutgrown(id int) {
 }
 
 // Outgrow returns l with the columns Drifted in which a survey found no place for a value
-// that its schema allows. The result must go to Relate, which moves their names.
+// that must have one. The result must go to Relate, which moves their names.
 func (l Layout) Outgrow(v *Survey) Layout {
 	for _, id := range slices.Sorted(maps.Keys(v.outgrown)) {
 		if !slices.Contains(l.Drifted, id) {
 			l.Drifted = append(slices.Clip(l.Drifted), id)
-			l.Related = 0
+			l.Related = relateAgain
 		}
 	}
 	return l

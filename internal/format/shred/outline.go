@@ -8,8 +8,8 @@ import (
 )
 
 // Relate must know each Avro version's aliases and defaults, which its plan lacks. Parsing all
-// versions again for each new one takes ever longer, and a fold waits for it. So once a table's
-// versions have much text, its layout keeps an outline of each, and they are not parsed again.
+// versions again for each new one takes ever longer, and a fold waits for it. So a layout keeps an outline of each.
+// That stands in once the table's versions have much text, and for a schema that has left the registry.
 
 const (
 	// outlinedFromBytes is that much. It is well below maxRelatedBytes, so that a version has its outline before it is out of reach.
@@ -25,10 +25,12 @@ type outline struct {
 }
 
 type memberOutline struct {
-	Aliases    []string `json:"aliases,omitempty"`
-	HasDefault bool     `json:"has_default,omitempty"`
-	FullName   string   `json:"full_name,omitempty"`
-	Unit       string   `json:"unit,omitempty"`
+	Aliases     []string `json:"aliases,omitempty"`
+	HasDefault  bool     `json:"has_default,omitempty"`
+	NullDefault bool     `json:"null_default,omitempty"`
+	FullName    string   `json:"full_name,omitempty"`
+	Unit        string   `json:"unit,omitempty"`
+	Fallback    string   `json:"fallback,omitempty"`
 }
 
 // membersOf returns the counterpart under other, or nil, of each member under stored, depth first.
@@ -54,11 +56,12 @@ func outlineOf(stored, parsed *Field) outline {
 		if f == nil {
 			continue
 		}
-		m := memberOutline{HasDefault: f.declared.hasDefault(), FullName: f.fullName, Unit: f.value().unit}
+		m := memberOutline{HasDefault: f.declared.hasDefault(), FullName: f.fullName, Unit: f.value().unit, Fallback: f.value().fallback}
+		m.NullDefault = f.declared != nil && f.declared.defaultsToNull
 		if f.declared.isField() || f.declared != nil && f.fullName != "" {
 			m.Aliases = f.declared.names[1:]
 		}
-		if len(m.Aliases) > 0 || m.HasDefault || m.FullName != "" || m.Unit != "" {
+		if len(m.Aliases) > 0 || m.HasDefault || m.NullDefault || m.FullName != "" || m.Unit != "" || m.Fallback != "" {
 			o.Members[i] = m
 		}
 	}
@@ -76,7 +79,8 @@ func (o outline) asParsed(stored *Field, parse func() *Field) *Field {
 		m := o.Members[i]
 		f.fullName = m.FullName
 		f.value().unit = m.Unit
-		f.declared = &declaration{names: append([]string{f.Name}, m.Aliases...), defaulted: m.HasDefault}
+		f.value().fallback = m.Fallback
+		f.declared = &declaration{names: append([]string{f.Name}, m.Aliases...), defaulted: m.HasDefault, defaultsToNull: m.NullDefault}
 		f.declared.field = func() *avro.SchemaField {
 			if again := parsed()[i]; again != nil && again.declared.isField() {
 				return again.declared.field()
@@ -106,7 +110,7 @@ func (r *relater) declarationsOf(plan int, s Schema) *Field {
 		return parseDeclarations(s)
 	}
 	r.avroBytes += s.textBytes()
-	if o, known := r.outlines[plan]; known && s.ID != 0 {
+	if o, known := r.outlines[plan]; known && (r.hasMuchText || !s.isParsable()) {
 		return o.asParsed(stored, parse)
 	}
 
@@ -142,10 +146,8 @@ func parseDeclarations(s Schema) *Field {
 
 // packedOutlines returns the Outlines that the layout is to have. Without room it keeps those that it has.
 func (r *relater) packedOutlines() []byte {
-	if r.avroBytes > outlinedFromBytes {
-		if packed, ok := pack(r.outlines); ok && len(packed) <= maxOutlineBytes {
-			return packed
-		}
+	if packed, ok := pack(r.outlines); ok && len(r.outlines) > 0 && len(packed) <= maxOutlineBytes {
+		return packed
 	}
 	return r.layout.Outlines
 }

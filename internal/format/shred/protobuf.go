@@ -57,7 +57,6 @@ func (s *Shredder) message(f *field, rep uint8) {
 		if !again {
 			child.seen, child.count, child.split = instance, 0, false
 		} else if !child.repeated {
-			s.metRepeat = true
 		}
 		switch {
 		case child.repeated:
@@ -82,7 +81,6 @@ func (s *Shredder) message(f *field, rep uint8) {
 
 // unknownField passes a field that f lacks, or whose wire type is not that of known.
 func (s *Shredder) unknownField(f, known *field, number protowire.Number, wireType protowire.Type) {
-	s.metUnknownField = true
 	if known == nil {
 		s.noteUnknown(f, number)
 	}
@@ -184,7 +182,7 @@ func (s *Shredder) endField(f *field, instance uint64, start int, rep uint8) {
 		f.addNull(rep)
 	case f.Default != nil && f.Implicit:
 		s.declaredDefault(f, rep)
-	case f.repeated && (!f.borrowed || f.defaulted || s.EmptyBorrowedLists):
+	case f.repeated && (!f.borrowed || f.defaulted):
 		f.addLevels(rep, f.node.Def)
 	case f.Implicit && f.Kind == column.Struct: // a map's value
 		s.message(f, rep)

@@ -118,7 +118,6 @@ func (s *Shredder) foreignSymbol(f *field, number int32) []byte {
 		s.entries++
 		if symbol, known := s.symbolsOf(enums[i])[number]; known {
 			s.entries += len(symbol) / 8
-			s.namedLater = true
 			return symbol
 		}
 	}
@@ -127,7 +126,7 @@ func (s *Shredder) foreignSymbol(f *field, number int32) []byte {
 	return s.scratch
 }
 
-// asSymbol returns the text of f for a column. If f is an integer that is an enum there, that is the first symbol of its number.
+// asSymbol returns the text of f for a column. If f is an integer that is an enum there, that is the newest symbol of its number.
 func (s *Shredder) asSymbol(text []byte, f *field, columnID int) []byte {
 	if f.Kind == column.Boolean || f.Wire != wireVarint && f.Wire != wireUint32 {
 		return text
@@ -136,11 +135,10 @@ func (s *Shredder) asSymbol(text []byte, f *field, columnID int) []byte {
 	if err != nil {
 		return text
 	}
-	for _, enum := range s.enums[numberedColumn{s.messageName, columnID, f.Number}] {
+	for _, enum := range slices.Backward(s.enums[numberedColumn{s.messageName, columnID, f.Number}]) {
 		s.entries++
 		if symbol, known := s.symbolsOf(enum)[int32(number)]; known {
 			s.entries += len(symbol) / 8
-			s.namedLater = true
 			return symbol
 		}
 	}

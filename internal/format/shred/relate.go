@@ -2,7 +2,6 @@ package shred
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -13,13 +12,17 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// Relate finds the columns that are one field in different versions of a schema, and the
-// defaults of fields that earlier versions lack. See fill.go for what a Shredder does with them.
+// Relate decides what each name shows in the rows of each plan: see resolve.go. It then picks the column that is
+// to have the name (claim.go), and describes how each plan fills that (feed.go).
 //
-// Invariant: within an Edition, a plan keeps every Fill that it has. So a cell that `live` has shown is the
-// same when its row is folded, whatever has been registered or deleted since.
+// Invariant: a row's cells follow from its bytes and the layout alone. Relate builds on none of its earlier
+// answers. Where they differ from the new ones, names wait until the rows have been shredded again: see changes.go.
 //
-// It then decides which column is to have each field's name: see claim.go.
+// Never changing a cell spares some backfills. But then each wrong guess is for good, and needs a case of
+// its own to be worked around. See journal/names-follow-the-decoder.md.
+
+// relateAgain is the Related of a layout that Relate must see, though it may have no plan.
+const relateAgain = -1
 
 const (
 	// A default is added to every row, so it must be small beside a page of them. Those of a table
@@ -36,8 +39,6 @@ type Refill struct {
 	Version int `json:"version"` // of the Layout that it came with
 	// Complete is the field id up to which it changed nothing for them.
 	Complete int `json:"complete"`
-	// Replaces says that it came with an Edition, so that cells may change too.
-	Replaces bool `json:"replaces,omitempty"`
 	// KeepsNames says that it changes no typed column of rows without leftovers, so no name waits for those.
 	KeepsNames bool `json:"keeps_names,omitempty"`
 }
@@ -71,11 +72,6 @@ func (l Layout) SettledSince(refilled int) int {
 	return l.Version
 }
 
-// ReplacesSince reports whether any Refill since the given one Replaces.
-func (l Layout) ReplacesSince(refilled int) bool {
-	return slices.ContainsFunc(l.Refills, func(r Refill) bool { return r.Replaces && r.Version > refilled })
-}
-
 // Unrelated reports whether Relate has anything to look at in l.
 func (l Layout) Unrelated() bool { return l.Extra && (l.Related < len(l.Plans) || l.isOutdated()) }
 
@@ -103,7 +99,7 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 	}
 	l.Version = old.Version + 1
 	var changed []int
-	firstNew := l.Related
+	firstNew := max(l.Related, 0)
 	if old.isOutdated() {
 		l, changed = replan(l, len(old.Plans), schemas)
 		firstNew = 0
@@ -111,25 +107,21 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 	l.bindMembers()
 	changed = append(changed, l.reinstate()...)
 	l.noteAllowed(firstNew, schemas)
-	if l.Edition < plansEdition { // a later one is for Reviewed to raise
-		l.Edition = Edition
-	}
+	l.Edition = Edition
 	tree, err := column.NewTree(l.Columns())
 	if err != nil {
 		return l, err
 	}
 
-	r := newRelater(l, tree, schemas)
-	for _, family := range r.families() {
-		r.relate(family)
+	r := newRelater(old, l, tree, schemas)
+	r.relateRoots()
+	if r.err != nil {
+		return l, r.err
 	}
 	r.layout.Outlines = r.packedOutlines()
-	echoed, err := r.claimNames(old)
-	if err != nil {
-		return l, err
-	}
-	r.noteGains(old, slices.Concat(changed, echoed))
-	r.layout.Fills = joinFills(r.layout.Fills, r.added)
+	r.layout.Fills = joinFills(r.added)
+	r.layout.Lacking = sortedSet(r.membersOf(r.lacking))
+	r.noteGains(old, slices.Concat(changed, r.layout.changedFills(old, len(old.Plans)), r.layout.changedEchoes(old)))
 	if !maps.Equal(r.layout.doubtedUnits(), old.doubtedUnits()) || r.layout.namesMoreNumbers(old) {
 		r.layout.reread(l.Version)
 	}
@@ -137,34 +129,51 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 	return r.layout, nil
 }
 
-// noteGains adds the Refill and the Gain that rows under old need. changed are columns
-// that any such row may gain, beside those that new Fills and echoes give it.
+// noteGains adds the Refill and the Gain that rows under old need. changed are the columns in which any such row may differ.
 func (r *relater) noteGains(old Layout, changed []int) {
 	l := &r.layout
-	filled := r.newlyFilled(old)
-	refilled := slices.Concat(changed, filled, newEchoes(old, *l))
-	if len(refilled) > 0 || old.isOutdated() {
-		complete := slices.Min(append(refilled, column.LastID(l.Typed)+1)) - 1
-		// A repair's layout has lost the plans that some rows were written under, and those must keep their cells.
-		replaces := old.isOutdated() && !old.isDerived()
-		l.Refills = append(slices.Clip(l.Refills), Refill{Version: l.Version, Complete: complete, Replaces: replaces, KeepsNames: replaces && len(refilled) == 0})
+	if len(changed) > 0 || old.isOutdated() {
+		complete := slices.Min(append(changed, column.LastID(l.Typed)+1)) - 1
+		l.Refills = append(slices.Clip(l.Refills), Refill{Version: l.Version, Complete: complete, KeepsNames: len(changed) == 0 && !old.isDerived()})
 	}
-	if old.isOutdated() && old.Refilled() > 0 { // the earlier release may not have finished that
+	if old.predatesNames() && old.Refilled() > 0 { // the earlier release may not have finished that
 		l.addGain(old.Refilled(), r.membersOf(l.filledColumns(old)))
 	}
-	l.addGain(l.Version, r.membersOf(slices.Concat(refilled, r.describedLate(old), l.withNewSymbols(old), old.mayHaveDrifted())))
+	l.addGain(l.Version, r.membersOf(slices.Concat(changed, r.describedLate(old), l.withNewSymbols(old), old.mayHaveDrifted())))
 	l.awaitOlderRows(old)
+}
 
-	// A column stays Lacking until it gets Fills, since the schema that tells of its default may not be read again.
-	isFilled := setOf(r.membersOf(filled))
-	still := slices.DeleteFunc(slices.Clone(l.Lacking), func(id int) bool { return isFilled[id] })
-	l.Lacking = sortedSet(append(still, r.membersOf(r.lacking)...))
+// WithNewest returns l for a subject whose newest version has the given id. Deleting one, or
+// registering it again, gives the table another reader and no new plan. The result must go to Relate.
+func (l Layout) WithNewest(id int) Layout {
+	if id != 0 && id != l.Newest && l.Knows(id) && l.Extra {
+		l.Newest = id
+		l.Related = min(l.Related, len(l.Plans)-1)
+	}
+	return l
+}
+
+// WithMisprints returns l with some of its schemas among the Misprints, to be stored under the given version.
+func (l Layout) WithMisprints(ids []int, version int) Layout {
+	all := sortedSet(slices.Concat(l.Misprints, ids))
+	if len(all) > len(l.Misprints) {
+		l.Misprints = all
+		l.reread(version)
+	}
+	return l
+}
+
+// reread has all rows shredded again, for what they show beside their typed cells.
+func (l *Layout) reread(version int) {
+	if l.Refilled() < version {
+		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: column.LastID(l.Typed), KeepsNames: true})
+	}
 }
 
 // mayHaveDrifted returns the inferred columns of an earlier Edition. That left a value of another
 // type in _kafka_extra and gave its row no error, so any row with leftovers may hide one.
 func (l Layout) mayHaveDrifted() (ids []int) {
-	if !l.isOutdated() || l.Inferred == nil {
+	if !l.predatesNames() || l.Inferred == nil {
 		return nil
 	}
 	for _, f := range l.Inferred.Fields {
@@ -189,23 +198,6 @@ func (l Layout) filledColumns(old Layout) (ids []int) {
 // isDerived reports whether a repair has made l from table files, which have columns and no plans.
 func (l Layout) isDerived() bool {
 	return len(l.Plans)+len(l.Keys)+len(l.Retired) == 0 && l.Inferred == nil && len(l.Typed) > 0
-}
-
-// newlyFilled returns the columns that get a Fill for a plan under which rows can have been written.
-func (r *relater) newlyFilled(old Layout) (ids []int) {
-	had := map[[2]int]bool{}
-	for _, f := range old.Fills {
-		for _, p := range f.Plans {
-			had[[2]int{f.Column, p}] = true
-		}
-	}
-	for _, f := range r.added {
-		isNew := func(p int) bool { return p < len(old.Plans) && !had[[2]int{f.Column, p}] }
-		if old.isDerived() || slices.ContainsFunc(f.Plans, isNew) {
-			ids = append(ids, f.Column)
-		}
-	}
-	return ids
 }
 
 // describedLate returns the new columns whose values rows under older schemas may have among their
@@ -260,73 +252,31 @@ func (l Layout) WithoutNewFills(old Layout) Layout {
 		return old
 	}
 	// A plan that was made again may not suit its former Fills. A Shredder then leaves those out.
-	r := relater{tree: tree, added: l.Fills}
+	r := relater{tree: tree}
 	before.Plans = l.Plans
-	l.Lacking = sortedSet(slices.Concat(l.Lacking, r.membersOf(r.newlyFilled(before))))
+	l.Lacking = sortedSet(slices.Concat(l.Lacking, r.membersOf(l.changedFills(before, len(l.Plans)))))
 	l.Fills, l.PackedFills = old.Fills, old.PackedFills
 	return l
 }
 
-// joinFills returns old with added. A plan joins a Fill that is there already, unless that would put it before
-// one which the plan has. Otherwise each version would describe all the earlier renames again, and soon leave no room.
-func joinFills(old, added []Fill) []Fill {
-	type effect struct {
-		column, from, defaultOf, declaredIn, branch int
-		value                                       string
-		cast                                        bool
-	}
-	effectOf := func(f Fill) effect {
-		return effect{f.Column, f.From, f.DefaultOf, f.DeclaredIn, f.Branch, string(f.Default), f.Cast}
-	}
-	var fills []Fill
-	latest := map[effect]int{} // the index of the last Fill that has it
+// joinFills makes one of the Fills that differ only in their plans, unless that would put one before another that it builds on.
+func joinFills(added []Fill) (fills []Fill) {
+	latest := map[string]int{} // by what a Fill does, the index of the last that does it
 	next := map[int]int{}      // by plan, the index that follows its last Fill
-	add := func(f Fill) {
-		latest[effectOf(f)] = len(fills)
-		f.Plans = slices.Clone(f.Plans)
-		fills = append(fills, f)
-		for _, p := range f.Plans {
-			next[p] = len(fills)
-		}
-	}
-	for _, f := range old {
-		add(f)
-	}
 	for _, f := range added {
-		i, known := latest[effectOf(f)]
-		if !known || slices.ContainsFunc(f.Plans, func(p int) bool { return next[p] > i }) {
-			add(f)
-			continue
+		plan := f.Plans[0]
+		key := f.key()
+		i, known := latest[key]
+		if known && next[plan] <= i {
+			fills[i].Plans = append(fills[i].Plans, plan)
+		} else {
+			i = len(fills)
+			latest[key] = i
+			fills = append(fills, f)
 		}
-		fills[i].Plans = append(fills[i].Plans, f.Plans...)
-		for _, p := range f.Plans {
-			next[p] = i + 1
-		}
+		next[plan] = i + 1
 	}
 	return fills
-}
-
-// newEchoes returns the columns that are not yet known to share a JSON member with
-// another. Their rows need no Fill, but old ones must be shredded again: see echo.go.
-func newEchoes(old, l Layout) (ids []int) {
-	if len(old.Typed) == 0 {
-		return nil
-	}
-	// Before a table's first Refill, the rows of the first release may lack their echoes.
-	known := &jsonMembers{}
-	if old.Related > 0 || old.Edition > 0 {
-		known = newJSONMembers(old)
-	}
-	hadWholeObjects := slices.ContainsFunc(old.Plans, Plan.keepsObjectsWhole)
-	for member, columns := range newJSONMembers(l).columns {
-		for _, f := range columns {
-			isKnown := slices.ContainsFunc(known.columns[member], func(k *Field) bool { return k.Column == f.Column })
-			if (len(columns) > 1 || hadWholeObjects) && !isKnown {
-				ids = append(ids, f.Column)
-			}
-		}
-	}
-	return ids
 }
 
 // keepsObjectsWhole reports whether p puts a whole JSON object into one column. Its rows then have members, and no leftovers.
@@ -337,8 +287,9 @@ func (p Plan) keepsObjectsWhole() bool {
 
 // A declaration is what an Avro schema says of a field or a named type for the sake of other versions.
 type declaration struct {
-	names     []string // its own, and its aliases
-	defaulted bool
+	names          []string // its own, and its aliases
+	defaulted      bool
+	defaultsToNull bool // then it is not defaulted, since that gives no cell
 	// field is nil for a type. For an outline it parses the schema, and gives nil if it may not.
 	field func() *avro.SchemaField
 
@@ -346,76 +297,112 @@ type declaration struct {
 	value   []byte // of the default, once it is encoded; nil if it gives no cell
 }
 
-// An occurrence is one version of a field.
+// An occurrence is one version of a field, or of a whole value.
 type occurrence struct {
 	stored, parsed *Field // parsed is nil unless it is Avro, and its schema could be read again
 	plan           int    // whose rows have it
-	lent           bool   // it is another plan's, and part of a default
 	rank           int    // its schema's place among the versions, the oldest first
-	// within is the index of its parent among that one's versions.
-	within int
+	family         int    // the same for all versions of one record or message
+	lent           bool   // it is another plan's, and part of a default
+
+	// These are for its Fills, if it is a bare record that is shown as a union's branch, or the reverse.
+	branch int
+	lowers bool
+	// echo takes its values, if it is JSON and is shown in a column that no plan for JSON has.
+	echo *Field
+
 	// message is the name of a Protobuf plan's, and path has the field numbers that lead here from it.
 	message string
 	path    []int32
 }
 
+// members returns those of a struct, a union, a list or a map.
+func (o occurrence) members() (members []occurrence) {
+	stored := o.stored.value().Fields
+	for i, f := range stored {
+		member := o
+		member.stored = f
+		member.parsed = nil
+		member.echo = nil
+		if o.parsed != nil && len(o.parsed.value().Fields) == len(stored) {
+			member.parsed = o.parsed.value().Fields[i]
+		}
+		if f.Number != 0 { // a list's element has none
+			member.path = append(slices.Clip(o.path), f.Number)
+		}
+		members = append(members, member)
+	}
+	return members
+}
+
 // A relater holds the state of one Relate.
 type relater struct {
-	layout  Layout
-	tree    *column.Tree
-	schemas map[int]Schema          // by id
-	origins []origins               // by plan
-	added   []Fill                  // each after those that it depends on
-	retold  []int                   // the columns that copy a new one, which rows with leftovers may gain
-	lacking []int                   // the columns of defaults that cannot be described
-	bearers map[jsonMember][]bearer // by a name in one case
-	aliases map[*Field][]string     // of the plans' Avro fields
-	cousins map[*Field][]binding    // see noteBranches
-	isUnion map[int]bool            // by plan, whether its whole value is one
+	old, layout Layout
+	tree        *column.Tree   // of layout, as it grows
+	schemas     map[int]Schema // by id
+	history     *history
+	err         error
 
-	avroRoots []occurrence // the oldest first
+	claimed map[jsonMember]Claim // the Claims so far, by their names in one case
+	paths   map[string]bool      // as in a binder
+	drifted map[int]bool
+	numbers map[int]bool // see onlyNumbers
+
+	origins []origins // by plan
+	members *jsonMembers
+	speller *speller
+	added   []Fill // each for one plan, and after those that it depends on
+	retold  []int  // the columns that copy a new one, which rows with leftovers may gain
+	lacking []int  // the columns that some plan should fill, and cannot
+
+	lastJSON int                   // the rank of the newest plan for JSON
+	families map[Type]map[int]bool // those of each language
+	lowered  map[int][]occurrence  // by the column of a branch, the bare records that are shown in it
 
 	// What is left of each bound.
-	bytesLeft int // of schemas
-	typesLeft int // of the types of defaults
-	largeLeft int // of large defaults
+	bytesLeft int          // of schemas
+	typesLeft int          // of the types of defaults
+	largeLeft int          // of large defaults
+	charged   map[int]bool // the columns whose defaults have been taken from that
 
 	protobufSchemas []Schema // see protobufHistory
 
 	outlines     map[int]outline // by plan
 	outlineBytes int             // of those that are new
 	avroBytes    int             // the text of the plans that have been looked at
+	hasMuchText  bool            // that of all is over outlinedFromBytes
 }
 
-func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
-	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes}
-	r.bearers = map[jsonMember][]bearer{}
-	r.aliases = map[*Field][]string{}
-	r.cousins = map[*Field][]binding{}
-	r.isUnion = map[int]bool{}
-	r.protobufSchemas = protobufHistory(schemas)
+func newRelater(old, l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
+	r := &relater{
+		old: old, tree: tree, schemas: schemas, history: newHistory(l, slices.Collect(maps.Values(schemas))),
+		claimed: map[jsonMember]Claim{}, paths: map[string]bool{}, drifted: setOf(l.Drifted), numbers: l.onlyNumbers(),
+		lastJSON: inferredPlan, families: map[Type]map[int]bool{}, lowered: map[int][]occurrence{},
+		bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes, charged: map[int]bool{},
+		protobufSchemas: protobufHistory(schemas),
+	}
+	for _, c := range l.Claims {
+		r.claimed[jsonMember{c.Parent, column.FoldCase(c.Name)}] = c
+	}
+	notePaths(r.paths, l.Typed, "")
 	if len(l.Outlines) == 0 || unpack(l.Outlines, &r.outlines) != nil || r.outlines == nil {
 		r.outlines = map[int]outline{} // the schemas tell the same
 	}
+	avroBytes := 0
 	for _, p := range l.Plans {
 		r.origins = append(r.origins, originsOf(p.Root))
-	}
-	for _, f := range l.Fills {
-		r.chargeDefault(f.Default)
-		if f.Lowers { // no other Fill builds on it
-			continue
-		}
-		declared := origins{}
-		if f.DeclaredIn != 0 {
-			declared.addColumn(tree.Node(f.Column))
-		} else if f.From == 0 {
-			declared.addOwn(fieldOf(l.Plans[f.DefaultOf].Root, f.Column))
-		}
-		for _, p := range f.Plans {
-			r.origins[p][f.Column] = r.origins[p][f.From]
-			maps.Copy(r.origins[p], declared)
+		if p.Type == Avro {
+			avroBytes += schemas[p.SchemaID].textBytes()
 		}
 	}
+	r.hasMuchText = avroBytes > outlinedFromBytes
+
+	l.Typed = column.Clone(l.Typed) // tree points into the original
+	l.Claims = nil
+	l.Echoes = nil
+	r.layout = l
+	r.members = newJSONMembers(l)
+	r.speller = newSpeller(l)
 	return r
 }
 
@@ -432,36 +419,60 @@ func fieldOf(parent *Field, id int) *Field {
 	return nil
 }
 
-// families returns the roots of each record's or message's versions, the oldest first.
-// The types of a topic share columns by name, but one's aliases and defaults say nothing of another.
-func (r *relater) families() [][]occurrence {
-	var roots []occurrence
-	names := map[int][]string{} // by plan
-	for i, p := range slices.Backward(r.layout.Plans) {
-		root, s := occurrence{stored: p.Root, plan: i}, r.schemas[p.SchemaID]
-		switch {
-		case p.Type == Avro:
-			root.parsed = r.declarationsOf(i, s)
-			names[i] = recordNames(root.parsed, s)
-			r.isUnion[i] = slices.Contains(names[i], noRecord) && slices.ContainsFunc(p.Root.Fields, (*Field).isChoice)
-		case p.Type == Protobuf && p.Message != nil:
-			root.message = r.messageName(p, s)
-			if root.message != "" {
-				names[i] = []string{"message " + root.message}
-			}
-		}
-		if len(names[i]) > 0 {
-			roots = append(roots, root)
+// relateRoots relates the whole values of all plans.
+func (r *relater) relateRoots() {
+	roots := r.rankedRoots()
+	parents := slices.Concat(roots, r.branchesOf(roots))
+	slices.SortStableFunc(parents, byRank)
+
+	// The types of a topic share columns by name, but one's aliases and defaults say nothing of another.
+	indexes := make([]int, len(parents))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	for family, versions := range groupBy(indexes, func(i int) []string { return r.typeNames(parents[i]) }) {
+		for _, i := range versions {
+			parents[i].family = family
+			r.noteFamily(parents[i])
 		}
 	}
+	r.lowerRecords(parents)
+	r.relateStruct(r.tree.Root, parents)
+	r.withholdUnlowered()
+}
+
+func byRank(a, b occurrence) int { return cmp.Compare(a.rank, b.rank) }
+
+func (r *relater) noteFamily(root occurrence) {
+	language := r.languageOf(root.plan)
+	if r.families[language] == nil {
+		r.families[language] = map[int]bool{}
+	}
+	r.families[language][root.family] = true
+	if language == JSON {
+		r.lastJSON = max(r.lastJSON, root.rank)
+	}
+}
+
+// rankedRoots returns those of all plans, the oldest first.
+func (r *relater) rankedRoots() (roots []occurrence) {
+	for i, p := range slices.Backward(r.layout.Plans) { // the newest have the first call on each budget
+		root := occurrence{stored: p.Root, plan: i}
+		switch {
+		case p.Type == Avro:
+			root.parsed = r.declarationsOf(i, r.schemaOf(i))
+		case p.Type == Protobuf && p.Message != nil:
+			root.message = r.messageName(p, r.schemaOf(i))
+		}
+		roots = append(roots, root)
+	}
 	slices.SortFunc(roots, func(a, b occurrence) int {
-		x, y := r.schemas[r.layout.Plans[a.plan].SchemaID], r.schemas[r.layout.Plans[b.plan].SchemaID]
-		return cmp.Or(byVersion(x, y), cmp.Compare(a.plan, b.plan))
+		return cmp.Or(byVersion(r.schemaOf(a.plan), r.schemaOf(b.plan)), cmp.Compare(a.plan, b.plan))
 	})
 	// A deleted version counts as the oldest, since it may have been a mistake. One from another subject may well be the newest.
 	var deleted, others []occurrence
 	for _, root := range roots {
-		if s := r.schemas[r.layout.Plans[root.plan].SchemaID]; s.Version == 0 && !s.Elsewhere {
+		if s := r.schemaOf(root.plan); s.Version == 0 && !s.Elsewhere {
 			deleted = append(deleted, root)
 		} else {
 			others = append(others, root)
@@ -470,11 +481,39 @@ func (r *relater) families() [][]occurrence {
 	roots = append(deleted, r.asRegistered(others)...)
 	for i := range roots {
 		roots[i].rank = i
-		if roots[i].parsed != nil {
-			r.avroRoots = append(r.avroRoots, roots[i])
-		}
 	}
-	return groupBy(roots, func(root occurrence) []string { return names[root.plan] })
+	if r.layout.Inferred != nil {
+		roots = slices.Insert(roots, 0, occurrence{stored: r.layout.Inferred, plan: inferredPlan, rank: inferredPlan})
+	}
+	return roots
+}
+
+// schemaOf returns the zero Schema if a plan has none, or the registry has lost it.
+func (r *relater) schemaOf(plan int) Schema {
+	if plan == inferredPlan {
+		return Schema{}
+	}
+	return r.schemas[r.layout.Plans[plan].SchemaID]
+}
+
+func (r *relater) languageOf(plan int) Type {
+	if plan == inferredPlan {
+		return JSON
+	}
+	return r.layout.Plans[plan].Type
+}
+
+// typeNames returns what a whole value, or a record of its union, has in common with its other versions.
+func (r *relater) typeNames(root occurrence) []string {
+	switch {
+	case r.languageOf(root.plan) == JSON:
+		return []string{"JSON"}
+	case root.message != "":
+		return []string{"message " + root.message}
+	case root.branch != 0:
+		return root.branchNames(r.schemaOf(root.plan))
+	}
+	return recordNames(root.parsed, r.schemaOf(root.plan))
 }
 
 // mayParse takes a schema out of the budget.
@@ -562,107 +601,6 @@ func groupBy[T any](items []T, keysOf func(T) []string) (groups [][]T) {
 	return groups
 }
 
-// relate adds the Fills under the versions of one struct, union, list or map, the oldest first.
-func (r *relater) relate(parents []occurrence) {
-	var members []occurrence
-	for i, parent := range parents {
-		stored := parent.stored.value().Fields
-		for j, f := range stored {
-			member := occurrence{stored: f, plan: parent.plan, lent: parent.lent, rank: parent.rank, within: i}
-			if parent.parsed != nil && len(parent.parsed.value().Fields) == len(stored) {
-				member.parsed = parent.parsed.value().Fields[j]
-			}
-			member.message = parent.message
-			member.path = parent.path
-			if f.Number != 0 { // a list's element has none
-				member.path = append(slices.Clip(parent.path), f.Number)
-			}
-			members = append(members, member)
-		}
-	}
-	fields := r.fieldsOf(members, parents)
-	owners := newOwners(fields)
-	displaced := make([][]displacedDefault, len(fields))
-	for i, field := range fields {
-		owns := func(id, parent int) bool { return owners.of(id, parents[parent].rank) == i }
-		var lent []occurrence
-		lent, displaced[i] = r.addDefaults(field, parents, owns)
-		field = append(field, lent...)
-		slices.SortStableFunc(field, func(a, b occurrence) int { return cmp.Compare(a.rank, b.rank) })
-		field = slices.DeleteFunc(field, func(o occurrence) bool { return typedNode(r.tree, o.stored.Column) == nil })
-		fields[i] = slices.Clone(field)
-		r.addCopies(field, owns)
-
-		nested := slices.DeleteFunc(field, func(o occurrence) bool { return nestingOf(o.stored) == "" })
-		for _, alike := range groupBy(nested, func(o occurrence) []string { return []string{nestingOf(o.stored)} }) {
-			r.relate(alike)
-		}
-	}
-	r.noteBearers(fields, displaced, parents)
-}
-
-// nestingOf is the same for fields whose members can be related, and empty for one that can have none.
-func nestingOf(f *Field) string {
-	switch f = f.value(); {
-	case f.Wire == wireEmpty:
-		return fmt.Sprint(column.Struct, wireNatural)
-	case len(f.Fields) == 0:
-		return ""
-	}
-	return fmt.Sprint(f.Kind, f.Wire)
-}
-
-// addDefaults gives each parent that lacks a field the first default that a later version has for it, and
-// a later one in a column that may not hold that. A field that has been dropped stays null in newer rows.
-// It returns the field as those parents now have it, and the defaults that it found no place for.
-func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (added []occurrence, displaced []displacedDefault) {
-	has := map[int]bool{}
-	lent := map[int][]occurrence{} // by parent, which may be a default itself
-	var declaring []occurrence
-	for _, o := range field {
-		hasColumn := typedNode(r.tree, o.stored.Column) != nil
-		if o.lent && hasColumn {
-			lent[o.within] = append(lent[o.within], o)
-			continue
-		}
-		has[o.within] = true
-		if hasColumn && o.hasDefault() {
-			declaring = append(declaring, o)
-		}
-	}
-	fills := make([]Fill, len(declaring))
-	for i, parent := range parents {
-		known, record := r.origins[parent.plan], cmp.Or(r.tree.Node(parent.stored.Column), r.tree.Root)
-		for j, o := range declaring {
-			to := r.tree.Node(o.stored.Column)
-			if has[i] || o.rank <= parent.rank || r.takesEarlierDefault(o, lent[i]) {
-				continue
-			}
-			if !owns(to.ID, i) { // what is in it there is no default of this field
-				displaced = append(displaced, displacedDefault{o, parent.plan, record})
-				continue
-			}
-			if known.lacks(to, record) {
-				r.addDefault(&fills[j], o, parent.plan, record)
-			}
-			o.plan, o.within = parent.plan, i
-			o.lent = true
-			lent[i] = append(lent[i], o)
-			added = append(added, o)
-		}
-	}
-	r.added = append(r.added, slices.DeleteFunc(fills, func(f Fill) bool { return f.Plans == nil })...)
-	return added, displaced
-}
-
-// A displacedDefault is one that a plan's rows are to get, though its column has another field there.
-// It goes only into the column that takes the field's name.
-type displacedDefault struct {
-	field  occurrence
-	plan   int
-	record *column.Node // as for addDefault
-}
-
 // hasDefault reports whether a reader gives o a value where an event lacks it. In Protobuf that is its zero.
 func (o occurrence) hasDefault() bool {
 	isRepeated := o.stored.Kind == column.List || o.stored.Kind == column.Map
@@ -670,45 +608,9 @@ func (o occurrence) hasDefault() bool {
 	return isProtobuf && (o.stored.Implicit || isRepeated) || o.parsed != nil && o.parsed.declared.hasDefault()
 }
 
-// addDefault makes f give o's default to one more plan, in which o's parent has the instances of record.
-func (r *relater) addDefault(f *Fill, o occurrence, plan int, record *column.Node) {
-	to := r.tree.Node(o.stored.Column)
-	// All uses of a record share a declaration, but each has a Fill, which holds the default again.
-	isNew := f.Plans == nil
-	value := f.Default
-	if isNew && o.parsed != nil {
-		d := o.parsed.declared
-		if !r.encodeDefault(d) || !r.hasRoomFor(d.value) {
-			r.lacking = append(r.lacking, to.ID)
-			return
-		}
-		value = d.value
-	}
-	if !r.origins[plan].admitDefault(to, record, o.stored) {
-		return
-	}
-	if isNew {
-		r.chargeDefault(value)
-	}
-	*f = Fill{Column: to.ID, Plans: append(f.Plans, plan), Default: value, DefaultOf: o.plan}
-}
-
-// takesEarlierDefault reports whether o's column is sure to get a value from the defaults that a parent has been lent.
-// addCopies may pick any that converts, so each of those must fit.
-func (r *relater) takesEarlierDefault(o occurrence, lent []occurrence) bool {
-	to := r.tree.Node(o.stored.Column)
-	copies, fits := false, true
-	for _, earlier := range lent {
-		from := r.tree.Node(earlier.stored.Column)
-		if from.ID == to.ID {
-			return true
-		}
-		if earlier.unit() == o.unit() && converts(to.Column, from.Column) {
-			copies = true
-			fits = fits && !narrows(to.Column, from.Column)
-		}
-	}
-	return copies && fits
+// isReadWithout reports whether a decoder reads rows that lack o.
+func (o occurrence) isReadWithout() bool {
+	return o.hasDefault() || o.parsed != nil && o.parsed.declared != nil && o.parsed.declared.defaultsToNull
 }
 
 func (d *declaration) isField() bool { return d != nil && d.field != nil }
@@ -743,45 +645,30 @@ func (r *relater) hasRoomFor(value []byte) bool {
 	return len(value) <= max(smallDefaultBytes, r.largeLeft)
 }
 
-func (r *relater) chargeDefault(value []byte) {
-	if len(value) > smallDefaultBytes {
-		r.largeLeft -= len(value)
+// defaultOf returns the encoding of a member's default, which is nil for Protobuf. It reports false if there is no room for it.
+func (r *relater) defaultOf(o occurrence) (value []byte, ok bool) {
+	if o.parsed == nil {
+		return nil, true
 	}
+	d := o.parsed.declared
+	if !r.encodeDefault(d) {
+		return nil, false
+	}
+	// All uses of a record share a declaration, but each has a Fill, which holds the default again.
+	if len(d.value) > smallDefaultBytes && !r.charged[o.stored.Column] {
+		if !r.hasRoomFor(d.value) {
+			return nil, false
+		}
+		r.charged[o.stored.Column] = true
+		r.largeLeft -= len(d.value)
+	}
+	return d.value, true
 }
-
-// addCopies gives each version of a field all the columns of the others.
-func (r *relater) addCopies(field []occurrence, owns ownership) {
-	units := map[int][]string{} // of each column
-	for _, o := range field {
-		if id := o.stored.Column; !slices.Contains(units[id], o.unit()) {
-			units[id] = append(units[id], o.unit())
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(units)) {
-		plans := map[int][]int{} // by the column that they copy
-		for _, o := range field {
-			from := o.stored.Column
-			// A name that was given up may have gone to another field since.
-			if owns(id, o.within) && slices.Contains(units[id], o.unit()) && r.origins[o.plan].admitCopy(r.tree.Node(id), r.tree.Node(from)) {
-				plans[from] = append(plans[from], o.plan)
-			}
-		}
-		for _, from := range slices.Sorted(maps.Keys(plans)) {
-			r.added = append(r.added, Fill{Column: id, From: from, Plans: plans[from]})
-		}
-	}
-}
-
-// An ownership reports whether one of a field's columns is that field's in the rows of a parent, which is given by its index.
-type ownership func(id, parent int) bool
 
 // unit tells apart versions that are no copies of each other, though their columns convert.
 func (o occurrence) unit() string {
-	f := o.stored.value()
-	for f.Kind == column.List || f.Kind == column.Map {
-		f = f.Fields[len(f.Fields)-1].value()
-	}
-	switch {
+	o = o.leaf()
+	switch f := o.stored.value(); {
 	case f.Kind == column.Boolean && f.Wire != wireEmpty:
 		return "truth"
 	case f.Wire == wireUnion:

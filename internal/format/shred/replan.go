@@ -9,16 +9,19 @@ import (
 )
 
 const (
-	// Edition counts the releases after which each stored Layout needs another look: see Reviewed.
-	Edition = 2
-	// plansEdition is the last that has changed what a schema or a value puts into columns. Raise it with
+	// Edition counts the releases that have changed what a schema or a value puts into columns. Raise it with
 	// any such change. Relate then plans each schema of an older Layout again, and has all rows shredded again.
 	// A field that gets another type gets another column, which takes its name once it is filled.
-	plansEdition = 1
+	Edition = 3
+	// namesEdition is the first in which a name is only on a column that has all its values.
+	namesEdition = 1
 )
 
-// isOutdated reports whether l has columns from before plansEdition, or from a repair.
-func (l Layout) isOutdated() bool { return l.Edition < plansEdition && len(l.Typed) > 0 }
+// isOutdated reports whether l has columns from before this Edition, or from a repair.
+func (l Layout) isOutdated() bool { return l.Edition < Edition && len(l.Typed) > 0 }
+
+// predatesNames reports whether they are from before namesEdition, or from a repair.
+func (l Layout) predatesNames() bool { return l.Edition < namesEdition && len(l.Typed) > 0 }
 
 // replan returns l with its first count plans made again, and the columns whose values may change by that.
 // A plan stays as it is if its schema is gone, or lies beyond maxRelatedBytes.
@@ -41,9 +44,7 @@ func replan(l Layout, count int, schemas map[int]Schema) (_ Layout, changed []in
 		return l, nil
 	}
 
-	// Both describe the plans as they were.
-	l.Fills = nil
-	l.Outlines = nil
+	l.Outlines = nil // they describe the plans as they were
 	l.retireUnbound(wasBound)
 	return l, changed
 }

@@ -27,10 +27,14 @@ const (
 
 // What a Survey remembers of the schemas that a layout lacks.
 const (
-	maxSightedSchemas = 64
+	// maxSightedSchemas is large, so that other topics' schemas crowd out none that the table can use.
+	maxSightedSchemas = 16 << 10
+	maxSightedKeys    = 64
 	maxSamples        = 4  // of each, or of each of its messages
 	maxMessageSamples = 64 // of all its messages
 	maxSampleBytes    = 8 << 20
+	// Beyond maxFurtherBytes, only the first sample of each schema or message is kept.
+	maxFurtherBytes = maxSampleBytes / 4
 )
 
 // A SchemaName is how an event names its schema. One of its fields is set.
@@ -144,7 +148,7 @@ func (l Layout) schemaNames() int {
 
 func (v *Survey) sightKey(name SchemaName) {
 	isSame := func(other *Sighted) bool { return other.Name == name }
-	if len(v.keySchemas) < maxSightedSchemas && !slices.ContainsFunc(v.keySchemas, isSame) {
+	if len(v.keySchemas) < maxSightedKeys && !slices.ContainsFunc(v.keySchemas, isSame) {
 		v.keySchemas = append(v.keySchemas, &Sighted{Name: name, ByKey: true})
 	}
 }
@@ -155,18 +159,17 @@ func (v *Survey) sight(name SchemaName, value, header []byte) {
 	if v == nil || name == (SchemaName{}) || v.sampleBytes >= maxSampleBytes {
 		return
 	}
-	var sighted *Sighted
-	for _, other := range v.schemas {
-		if other.Name == name {
-			sighted = other
-		}
-	}
+	sighted := v.byName[name]
 	if sighted == nil {
 		if len(v.schemas) == maxSightedSchemas || v.IsRegistered != nil && !v.IsRegistered(name) {
 			return
 		}
 		sighted = &Sighted{Name: name}
 		v.schemas = append(v.schemas, sighted)
+		if v.byName == nil {
+			v.byName = map[SchemaName]*Sighted{}
+		}
+		v.byName[name] = sighted
 	}
 	if len(sighted.samples) == maxMessageSamples {
 		return
@@ -177,7 +180,7 @@ func (v *Survey) sight(name SchemaName, value, header []byte) {
 			alike++
 		}
 	}
-	if alike < maxSamples {
+	if alike == 0 || alike < maxSamples && v.sampleBytes < maxFurtherBytes {
 		sighted.samples = append(sighted.samples, sample{bytes.Clone(value), bytes.Clone(header), message})
 		v.sampleBytes += len(value) + len(header)
 	}

@@ -27,12 +27,11 @@ const (
 type Shredder struct {
 	// SkipAudit is for a caller that renders every row itself: see exact.go.
 	SkipAudit bool
-	// EmptyBorrowedLists makes a Protobuf list or map that is absent empty, even if the value's own
-	// version lacks it. It is only for a row that already shows one so, and must keep it. Any other
-	// has null there, as when it was folded. See journal/bug-empty-default-never-backfilled.md.
-	EmptyBorrowedLists bool
-	// Event is the one whose value comes next. Only a Survey needs it.
-	Event EventID
+	// Lenient is for a row that was first shredded under an earlier layout. Plain JSON
+	// follows the latest schema, whose demands such a row may never have had to meet.
+	Lenient bool
+	// CommitMs is the commit time of the event whose value comes next. It chooses among the layout's Unframed.
+	CommitMs int64
 
 	tree    *column.Tree
 	vectors []column.Vector
@@ -51,8 +50,8 @@ type Shredder struct {
 	canInfer    bool
 	hasColumns  bool // for values
 	isWhole     bool
-	unframed    []int  // see framing.go
-	header      []byte // names the one of those that is being tried
+	unframed    []ValueSchema // see framing.go
+	header      []byte        // names one of those
 	foreign     []SchemaName
 	foreignKeys []SchemaName
 	misprints   []int
@@ -66,14 +65,10 @@ type Shredder struct {
 	numbers     map[string]*numbering    // likewise, by message
 	messageName string                   // of the Protobuf plan that is being followed
 	unnamed     map[int]bool             // see unnamedColumns
+	guessedIDs  map[int]bool             // see outgrow.go
+	narrowed    map[int]bool             // likewise
 	madeUp      map[int]string           // see madeUpNames
 	instance    uint64                   // counts the structs walked
-
-	boundForOldRows  map[int]bool // the layout's boundColumns, if it is ForOldRows
-	layoutForNewRows *Layout      // likewise, what it was made from
-	forNewRows       *Shredder    // of that, once a row has needed it
-
-	sparing map[string]*Shredder // see withoutBorrowing
 
 	// The value being walked. A walk that cannot go on sets at to the end, so
 	// that every open struct and list is closed with what it has.
@@ -93,16 +88,10 @@ type Shredder struct {
 	maxEntries int
 	overBound  bool // entries passed maxEntries
 	extra      extras
-	rounded    map[int]bool // where the numbers begin that an echo with its field's name has rounded
 
-	followed        *plan // nil if the value names none
-	rivals          []int // two schemas that read it differently: see findRival
-	metUnknownField bool  // of Protobuf
-	metRepeat       bool  // of a Protobuf field that is not repeated
-	undeclared      bool  // it follows the inferred plan or an echo, whose types the value need not obey
-	approximate     bool  // see Row
-	namedLater      bool  // likewise
-	metNonFinite    bool  // a NaN or an Infinity has been passed, and not put into a double
+	followed     *plan // nil if the value names none
+	undeclared   bool  // it follows the inferred plan or an echo, whose types the value need not obey
+	metNonFinite bool  // a NaN or an Infinity has been passed, and not put into a double
 
 	// A prefix of JSON that has been recognised, and where it lies.
 	prefix                 prefix
@@ -112,7 +101,6 @@ type Shredder struct {
 	scratch, rendered []byte
 	index, counts     []int
 	levels            []levels
-	reading           [][]byte // for each of typed: see findRival
 }
 
 type plan struct {
@@ -134,16 +122,10 @@ type Row struct {
 	Entries int
 	// OverBound means that the walk was stopped because it was too much work for the value's size.
 	OverBound bool
-	// Planned means that the layout has a plan for the value, or knows that it is to have none.
-	Planned bool
-	// Lacks means that it is Unfit only because the column of a field's name cannot hold its value, or two versions could.
+	// Unplanned means that the value names a schema, or a message of one, that the layout lacks.
+	Unplanned bool
+	// Lacks means that it is Unfit only because the column of a field's name cannot hold its value.
 	Lacks bool
-	// Unplaced means that it Lacks, and has a Protobuf field that its plan could not borrow.
-	Unplaced bool
-	// Approximate means that it has an Extra for a cell that is not exact: see approximate.go.
-	Approximate bool
-	// NamedLater means that a cell has another version's symbol for an enum's number, where it may have had digits.
-	NamedLater bool
 	// AuditFailed means that the walk made a wrong shape, which is a bug.
 	AuditFailed bool
 }
@@ -162,7 +144,6 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		}
 	}
 	s.hasColumns = slices.ContainsFunc(layout.Typed, func(c column.Column) bool { return c.Name != KeyColumn })
-	s.layoutForNewRows = layout.forNewRows
 	s.isWhole = layout.Whole
 	if layout.Whole {
 		return s, nil
@@ -177,7 +158,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		}
 	}
 	if layout.Extra {
-		s.unframed = layout.Unframed[:min(len(layout.Unframed), MaxUnframed)]
+		s.unframed = layout.Unframed
 	}
 	s.foreign = layout.Foreign
 	s.foreignKeys = layout.ForeignKeys
@@ -185,9 +166,8 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	s.members = newJSONMembers(layout)
 	s.unnamed = unnamedColumns(layout, s.members)
 	s.madeUp = layout.madeUpNames(tree)
-	if layout.forNewRows != nil {
-		s.boundForOldRows = layout.boundColumns()
-	}
+	s.guessedIDs = layout.guessedIDs()
+	s.narrowed = layout.narrowedColumns(s.members)
 	s.enums = enumsOf(layout.Plans)
 	s.versions = layout.Plans
 	s.echoes = map[int]*field{}
@@ -233,6 +213,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 			s.inferred.noteForeign("only values that name a schema fill this column", func(*column.Node) bool { return true })
 		}
 	}
+	s.compileJSONDefaults(layout, roots)
 	return s, nil
 }
 
@@ -268,24 +249,11 @@ func (s *Shredder) finishRoot(root *field) {
 func (s *Shredder) Shred(value []byte) Row { return s.ShredNamed(value, nil) }
 
 // ShredNamed is Shred for an event that may have a SchemaHeader, whose value is given.
-func (s *Shredder) ShredNamed(value, header []byte) Row { return s.ShredAmong(value, header, nil) }
-
-// ShredAmong is ShredNamed with the versions, if it is given any, in place of the layout's Unframed.
-func (s *Shredder) ShredAmong(value, header []byte, versions []int) Row {
-	if versions == nil {
-		versions = s.unframed
-	}
-	var row Row
-	isUnframed := false
-	s.rivals = nil
-	if s.MayBeUnframed(value, header) {
-		row, isUnframed = s.shredUnframed(value, versions)
-	}
-	if !isUnframed {
-		spent := row.Entries
+func (s *Shredder) ShredNamed(value, header []byte) (row Row) {
+	if id := s.unframedSchema(); id != 0 && value != nil && len(header) == 0 {
+		row = s.shredUnframed(value, id)
+	} else {
 		row = s.shredAsNamed(value, header)
-		row.Entries += spent
-		row.Lacks = row.Lacks || s.rivals != nil
 	}
 	if s.keys != nil {
 		s.addKey(&row)
@@ -313,7 +281,6 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	}
 	s.misfits = 0
 	s.culprit = nil
-	s.rounded = nil
 	s.in = value
 	s.at = 0
 	s.shaped = 0
@@ -324,12 +291,8 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	s.inexact = false
 	s.overBound = false
 	s.followed = nil
-	s.metUnknownField = false
 	s.metNonFinite = false
-	s.metRepeat = false
 	s.undeclared = false
-	s.approximate = false
-	s.namedLater = false
 	s.entries = len(s.typed)
 	s.allow(entriesPerByte)
 	s.prefixEnd, s.spacing = -1, 0
@@ -346,6 +309,9 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	s.extra.reset()
 	return row, named
 }
+
+// isLenient reports whether the value that is being walked may lack what its plan demands.
+func (s *Shredder) isLenient() bool { return s.Lenient && s.followed == nil }
 
 // allow sets the bound on the entries of the value that is being walked.
 func (s *Shredder) allow(perByte int) {
@@ -386,10 +352,8 @@ func (s *Shredder) fillColumns() Row {
 	if lacks {
 		s.unfit = append(s.unfit, s.lack...)
 	}
-	row := Row{Planned: planned || s.namesForeign(), Lacks: lacks, Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
-	row.Unplaced = lacks && s.metUnknownField
-	row.Approximate = s.approximate
-	row.NamedLater = s.namedLater
+	row := Row{Lacks: lacks, Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
+	row.Unplanned = !planned && s.named.found && !s.namesForeign()
 	if len(s.unfit) > 0 {
 		row.Unfit = s.unfit
 		row.Entries += len(s.unfit) / 8 // its path may be far longer than the value
@@ -470,15 +434,15 @@ func (s *Shredder) explainUntyped() {
 	case s.in == nil && (s.extra.column != nil || len(s.plans) > 0):
 		// Even before the table has a column, or a tombstone's row could come to look like that of {}.
 		s.misfit(nil, "the value is null")
-	case s.rivals != nil:
-		s.unfit = fmt.Appendf(s.unfit, rivalsError, s.rivals[0], s.rivals[1])
 	case s.namesForeign():
 		s.unfit = fmt.Appendf(s.unfit, "schema id %v belongs to another topic; if it is right, register that schema for this one too", s.named.name)
 	case len(s.plans) == 0 && !s.hasColumns: // any bytes may begin as a frame does
 	case s.named.found:
 		s.unfit = fmt.Appendf(s.unfit, "unknown schema id %v", s.named.name)
-	case len(s.plans) > 0:
+	case len(s.plans) > 0 && s.extra.column == nil:
 		s.misfit(nil, "the value does not begin with a schema id")
+	case len(s.plans) > 0:
+		s.misfit(nil, "the value does not begin with a schema id, and table.value.schema.id names no schema that reads it")
 	case isUTF16Object(s.in):
 		s.misfit(nil, "JSON must be UTF-8, and this value is UTF-16")
 	}

@@ -179,8 +179,7 @@ func (m mix) holds(to, from *sort, asText bool) bool {
 	case to.Kind == column.Double && from.Kind == column.Decimal:
 		return from.Precision <= exactDigits
 	}
-	isNumeric := isNumber(to.Kind) || to.Kind == column.Decimal
-	return isNumeric && converts(&to.Column, &from.Column) && !narrows(&to.Column, &from.Column)
+	return isAnyNumber(to.Kind) && converts(&to.Column, &from.Column) && !narrows(&to.Column, &from.Column)
 }
 
 func isTime(k column.Kind) bool {

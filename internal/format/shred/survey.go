@@ -41,11 +41,11 @@ type Survey struct {
 	IsRegistered func(SchemaName) bool
 
 	schemas     []*Sighted
-	keySchemas  []*Sighted // apart, since a key that is a number looks like a frame, and would crowd out the others
+	byName      map[SchemaName]*Sighted // of schemas
+	keySchemas  []*Sighted              // apart, since a key that is a number looks like a frame, and would crowd out the others
 	sampleBytes int
 
-	mismatches map[int]*tally // by the id of a column
-	outgrown   map[int]bool   // likewise: see outgrow.go
+	outgrown map[int]bool // by the id of a column: see outgrow.go
 
 	root      sighting
 	rows      int // that were shredded, with or without leftovers
@@ -53,9 +53,9 @@ type Survey struct {
 	overdraft int // the sightings that the current row has added beyond the first bounds
 }
 
-// Empty reports whether no member was left over, no schema sighted, and no column has mismatches to count.
+// Empty reports whether no member was left over, no schema sighted, and no column outgrown.
 func (v *Survey) Empty() bool {
-	return len(v.root.members) == 0 && len(v.schemas)+len(v.keySchemas) == 0 && len(v.outgrown) == 0 && !v.hasStrays()
+	return len(v.root.members) == 0 && len(v.schemas)+len(v.keySchemas) == 0 && len(v.outgrown) == 0
 }
 
 // A sighting sums up the values that were seen at one path.
@@ -343,14 +343,18 @@ func (seen *sighting) absorb(other *sighting) {
 	}
 }
 
-// isMixed reports whether more than stray values do not fit a column of the usual type.
-func (seen *sighting) isMixed(usual jsonType) bool {
-	all := 0
+// A new field is text if at least minMixed of its first values, and one in mixedShare, are not of the usual type.
+const (
+	minMixed   = 10
+	mixedShare = 100
+)
+
+// misfits counts the values that do not fit a column of the usual type, and all values.
+func (seen *sighting) misfits(usual jsonType) (misfits, all int) {
 	for _, n := range seen.votes {
 		all += n
 	}
-	mismatches := all - seen.votes[usual] - seen.quoted[usual]
-	return mismatches >= maxStrays && mismatches*strayShare >= all
+	return all - seen.votes[usual] - seen.quoted[usual], all
 }
 
 // usualType returns the type that most values had. It reports false if none had any.

@@ -29,10 +29,10 @@ func TestAnIntegerThatALaterTypeRoundsIsInExtra(t *testing.T) {
 	newNamedTable(t, avroField("cents", `"int"`)).fold(firstVersionsLong(1<<24+1), firstVersionsLong(1<<24)).
 		register(avroField("cents", `"float"`)).backfill().wantExtras(1)
 	newNamedTable(t, protobufVersion("int64 id = 1;")).fold(string(binary.AppendUvarint([]byte{1, 0, 8}, 1<<60+1)), "\x01\x00\x08\x01").
-		register(protobufVersion("double id = 1;")).backfill().wantExtras(1)
+		register(protobufVersion("double id = 1;")).backfill().want("id", "string: 1152921504606846977 1") // no decoder rounds these
 }
 
-func TestALongThatBecomesATimeIsInItsFirstUnitOrHasAnError(t *testing.T) {
+func TestALongThatBecomesATimeIsInItsNewestUnitAndHasAnErrorIfThatChanges(t *testing.T) {
 	in := func(unit string) shred.Schema {
 		return avroField("at", `{"type":"long","logicalType":"timestamp-`+unit+`"}`)
 	}
@@ -40,12 +40,12 @@ func TestALongThatBecomesATimeIsInItsFirstUnitOrHasAnError(t *testing.T) {
 		register(in("nanos")).backfill().want("at", "timestamptz: 1.7e+15 8.64e+10").wantExtras(1)
 	newNamedTable(t, avroField("at", `"long"`)).fold(firstVersionsLong(1.7e12)).
 		register(in("millis")).fold("\x02\x02").backfill().want("at", "timestamptz: 1.7e+15 1000").
-		register(in("micros")).fold("\x03\x02").backfill().want("at", "timestamptz: 1.7e+15! 1000 1")
+		register(in("micros")).fold("\x03\x02").backfill().want("at", "timestamptz: 1.7e+12! 1000 1")
 }
 
 func TestAValueThatItsSchemaAllowsHasNoErrorInAGuessedColumn(t *testing.T) {
 	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("zip", `{"type":"integer"}`)).fold(`{"zip":150}`).
-		backfill().want("zip", "string: 0150 150")
+		backfill().want("zip", "away").want("zip_string", "string: 0150 150")
 	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("other", `{"type":"integer"}`)).fold(`{"zip":150}`).want("zip", "string: 0150 150")
 	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("zip", `{}`)).fold(`{"zip":150}`).want("zip", "string: 0150 150")
 	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("zip", `{"type":"string"}`)).fold(`{"zip":150}`).want("zip", "string: 0150 150!")

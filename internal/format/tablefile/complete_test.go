@@ -27,21 +27,6 @@ func TestAKeyOfAFloodWaitsForItsOlderRow(t *testing.T) {
 	}
 }
 
-// unframedTable has one row without a schema id, under the first of some versions, which is then no longer tried.
-func unframedTable(t *testing.T, value string, versions ...string) *namedTable {
-	schemas := avroInts(versions...)
-	x := newNamedTable(t, schemas[0])
-	x.layout.Unframed = []int{1}
-	x.foldAsTheyAre(value).register(schemas[1:]...)
-	x.layout.Unframed = []int{len(versions)}
-	return x
-}
-
-func TestAnOldRowWithoutASchemaIDKeepsToItsVersion(t *testing.T) {
-	unframedTable(t, "\x02", "a", "a b=9").backfill().want("b", "int: 9")
-	unframedTable(t, "\x02\x04", "a b", "b a", "b a c=9").backfill().want("a", "int: 1").want("c", "int: 9")
-}
-
 func TestARowThatABackfillCannotReadGetsAnError(t *testing.T) {
 	versions := avroInts("a", "a b=9")
 	x := newNamedTable(t, versions[0]).fold("\x01\x02").register(versions[1])
@@ -50,13 +35,10 @@ func TestARowThatABackfillCannotReadGetsAnError(t *testing.T) {
 }
 
 func TestRowsThatAnEarlierEditionsBackfillPassedOverCatchUp(t *testing.T) {
-	x := unframedTable(t, "\x02", "a", "a b=9")
+	versions := avroInts("a", "a b=9")
+	x := newNamedTable(t, versions[0]).fold("\x01\x02").register(versions[1])
 	data, info, _ := rewrite(t, x.layout, x.files[0].data, RewriteOptions{KeepCells: true})
 	x.files[0] = typedFile{data, info.Layout, info.Refilled}
-	x.layout.Edition = 1
-	x.want("b", "int: null")
-
-	x.layout = x.layout.Reviewed(x.layout.Version + 1)
-	x.layout.Version++
-	x.want("a", "int: 1").want("b", "away").backfill().want("b", "int: 9")
+	x.layout.Edition = 2
+	x.want("b", "int: null").register().want("a", "int: 1").backfill().want("b", "int: 9")
 }

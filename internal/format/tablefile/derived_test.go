@@ -37,14 +37,14 @@ func (x *namedTable) inferAgain(order ...int) *namedTable {
 }
 
 func TestARetypedFieldsNameIsNotOnItsOldColumnOnceTheLayoutIsLost(t *testing.T) {
-	texts := slices.Repeat([]string{`{"zip":"N1"}`}, 10)
+	texts := slices.Repeat([]string{`{"id":"N1"}`}, 10)
 	all := "string: 10115" + strings.Repeat(" N1", 11)
 
 	t.Run("a backup has the change", func(t *testing.T) {
-		x := newNamedTable(t).fold(`{"zip":10115}`).fold(texts...).backfill()
+		x := newNamedTable(t).fold(`{"id":10115}`).fold(texts...).backfill()
 		backup := x.layout
-		x.fold(`{"zip":"N1","tip":1}`).loseLayout(backup).want("zip", all).
-			fold(`{"zip":"N1","tip":2}`).want("zip", all+" N1").want("tip", "double:"+strings.Repeat(" null", 11)+" 1 2")
+		x.fold(`{"id":"N1","tip":1}`).loseLayout(backup).want("id", all).
+			fold(`{"id":"N1","tip":2}`).want("id", all+" N1").want("tip", "double:"+strings.Repeat(" null", 11)+" 1 2")
 	})
 	for name, c := range map[string]struct {
 		hasBackup bool
@@ -55,13 +55,13 @@ func TestARetypedFieldsNameIsNotOnItsOldColumnOnceTheLayoutIsLost(t *testing.T) 
 		"text is met first":        {false, []int{1, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			x := newNamedTable(t).fold(`{"zip":10115}`)
+			x := newNamedTable(t).fold(`{"id":10115}`)
 			var backup Layout
 			if c.hasBackup {
 				backup = x.layout
 			}
-			x.fold(texts...).backfill().loseLayout(backup).want("zip", "away").
-				inferAgain(c.order...).backfill().fold(texts[0]).want("zip", all)
+			x.fold(texts...).backfill().loseLayout(backup).want("id", "away").
+				inferAgain(c.order...).backfill().fold(texts[0]).want("id", all)
 		})
 	}
 }

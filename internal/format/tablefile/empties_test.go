@@ -81,14 +81,12 @@ func TestAnOldRowGainsAnEmptyListInEachElement(t *testing.T) {
 	}
 }
 
-// The release of format level 2 made a list empty in a row that it backfilled, though the row's version lacked it.
-func TestARowKeepsAnEmptyListThatItsVersionLacksAndStillGains(t *testing.T) {
+func TestARowKeepsAnEmptyListThatALaterVersionDropsAndStillGains(t *testing.T) {
 	versions := []shred.Schema{
 		protobufVersion("int32 a = 1;"), protobufVersion("int32 a = 1; repeated int32 list = 2;"), protobufVersion("int32 b = 1;"),
 	}
 	layout := related(Layout{Extra: true}, versions[:2]...)
-	w := must(NewWriter(layout.ForOldRows()))
-	w.shredder.EmptyBorrowedLists = true
+	w := must(NewWriter(layout))
 	e := eventsOf("\x00\x00\x00\x00\x01\x00\x08\x07")[0]
 	check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 	data, _ := finish(t, w)

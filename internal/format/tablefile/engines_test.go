@@ -32,7 +32,7 @@ func TestAFileWithANameThatPyArrowRefusesIsSoundAndIsReplaced(t *testing.T) {
 
 	events := eventsOf(`{"__filename":"a.txt"}`)
 	before := must(os.ReadFile("testdata/reserved-v2.parquet"))
-	after, info, gained := rewrite(t, layout, before, RewriteOptions{Refill: true, Replace: layout.ReplacesSince(0)})
+	after, info, gained := rewrite(t, layout, before, RewriteOptions{Refill: true})
 	if was, is := firstTyped(before).Name(), firstTyped(after).Name(); was != "__filename" || is != "filename_32" || gained == 0 {
 		t.Errorf("Parquet's footer had %s, and has %s; %d rows gained", was, is, gained)
 	}

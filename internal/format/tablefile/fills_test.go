@@ -107,13 +107,18 @@ func TestARenamedFieldIsInTheColumnsOfAllItsNames(t *testing.T) {
 	avro := []shred.Schema{
 		avroVersion(intPrice),
 		avroVersion(`{"name":"cost","type":"int","aliases":["price"]}`),
-		avroVersion(`{"name":"fee","type":"long","aliases":["cost"],"default":1}`),
+		avroVersion(`{"name":"fee","type":"long","aliases":["cost"]}`),
 	}
 	protobuf := []shred.Schema{protobufVersion("int32 price = 1;"), protobufVersion("int32 cost = 1;"), protobufVersion("int64 fee = 1;")}
 	for _, id := range []string{"\x01", "\x02", "\x03"} {
 		wantCells(t, avro, id+"\x0e", "price=7 cost=7 fee=7")
 		wantCells(t, protobuf, id+"\x00\x08\x07", "price=7 cost=7 fee=7")
 	}
+
+	// Avro's decoders heed only the reader's own aliases, and then its default.
+	newNamedTable(t, avroInts("price", "cost<price", "fee<cost=1")...).fold("\x01\x0e", "\x02\x0e").want("fee", "int: 1 7").
+		want("price", "away").want("cost", "away").wantReason("cost", "renamed fee").
+		register(avroVersion(`{"name":"fee","type":"int","aliases":["cost","price"],"default":1}`)).backfill().want("fee", "int: 7 7")
 }
 
 func TestAFieldWhoseNameChangesOnlyInCaseKeepsItsColumn(t *testing.T) {
@@ -163,7 +168,7 @@ func TestAFieldThatAnEarlierReleaseLeftOutOfItsColumnCatchesUp(t *testing.T) {
 		if len(readRows(t, before)[0].cells) > 0 || info.Refilled >= layout.Refilled() {
 			t.Errorf("%s: the old row is typed already, or awaits no refill", name)
 		}
-		refilled, _, _ := rewrite(t, layout, before, RewriteOptions{Refill: true, Replace: true})
+		refilled, _, _ := rewrite(t, layout, before, RewriteOptions{Refill: true})
 		folded, _ := write(t, layout, eventsOf(value), 1)
 		for _, data := range [][]byte{refilled, folded} {
 			row := readRows(t, data)[0]
@@ -224,22 +229,19 @@ func avroInts(versions ...string) (schemas []shred.Schema) {
 	return schemas
 }
 
-func TestFieldsThatHaveHadEachOthersNamesKeepTheirOwnValues(t *testing.T) {
+func TestFieldsThatHaveHadEachOthersNamesShowWhatTheirReadersGet(t *testing.T) {
 	const oneAndTwo = "\x02\x04"
-	swapped := avroInts("a b", "c<a d<b", "b<c a<d")
-	wantCells(t, swapped, "\x01"+oneAndTwo, "a=1 b=2 c=1 d=2")
-	wantCells(t, swapped, "\x02"+oneAndTwo, "a=1 b=2 c=1 d=2")
-	wantCells(t, swapped, "\x03"+oneAndTwo, "a=2 b=1 c=1 d=2")
+	// A decoder takes a field of its own name before one that it has an alias for.
+	newNamedTable(t, avroInts("a b", "c<a d<b", "b<c a<d")...).fold("\x01"+oneAndTwo, "\x02"+oneAndTwo, "\x03"+oneAndTwo).
+		want("a", "int: 1 2 2").want("b", "int: 2 1 1").want("c", "away").want("d", "away")
 
-	reused := avroInts("a", "b<a", "b a=5", "d<b c<a=5")
-	wantCells(t, reused, "\x02\x02", "a=1 b=1 d=1 c=5")
-	wantCells(t, reused, "\x03"+oneAndTwo, "a=2 b=1 d=1 c=2")
-	wantCells(t, reused, "\x04"+oneAndTwo, "a=2 b=1 d=1 c=2")
+	newNamedTable(t, avroInts("a", "b<a", "b a=5", "d<b c<a=5")...).fold("\x02\x02", "\x03"+oneAndTwo, "\x04"+oneAndTwo).
+		want("d", "int: 1 1 1").want("c", "int: 5 2 2").want("a", "away").want("b", "away")
 
-	wantCells(t, avroInts("x", "x a=5", "x b<a=5", "x b a=6", "x b c<a=6"), "\x01\x02", "x=1 a=5 b=5 c=6")
+	newNamedTable(t, avroInts("x", "x a=5", "x b<a=5", "x b a=6", "x b c<a=6")...).fold("\x01\x02").want("b", "int: 5").want("c", "int: 6")
 
 	// The third version knows the field only by its first name.
-	wantCells(t, avroInts("a", "b<a", "c<a=5", "c a"), "\x01\x02", "a=1 b=1 c=1")
+	newNamedTable(t, avroInts("a", "b<a", "c<a=5", "c a")...).fold("\x01\x02").want("c", "int: 1").want("a", "int: null")
 
 	protobuf := []shred.Schema{protobufVersion("int32 a = 1;"), protobufVersion("int32 b = 1; int32 a = 2;"), protobufVersion("int32 d = 1; int32 c = 2;")}
 	wantCells(t, protobuf, "\x03\x00\x08\x01\x10\x02", "a=2 b=1 d=1 c=2")
@@ -247,13 +249,13 @@ func TestFieldsThatHaveHadEachOthersNamesKeepTheirOwnValues(t *testing.T) {
 
 func TestOldRowsStillGainAfterANameHasGoneToAnotherNumber(t *testing.T) {
 	versions := []shred.Schema{protobufVersion("int32 a = 1;"), protobufVersion("int32 b = 1;"), protobufVersion("int32 c = 1; int32 b = 2;")}
-	wantCells(t, versions, "\x01\x00\x08\x07", "a=7 b=7 c=7")
+	wantCells(t, versions, "\x01\x00\x08\x07", "a=7 b=0 c=7")
 }
 
 func TestAReusedProtobufNumberIsAnotherField(t *testing.T) {
 	dropped := []shred.Schema{protobufVersion("int32 id = 1; int32 retries = 2;"), protobufVersion("int32 id = 1;"), protobufVersion("int32 id = 1; int32 cents = 2;")}
-	wantCells(t, dropped, "\x01\x00\x08\x01\x10\x03", "id=1 retries=3 cents=0")
-	wantCells(t, dropped, "\x03\x00\x08\x01\x10\x03", "id=1 cents=3")
+	newNamedTable(t, dropped...).fold("\x01\x00\x10\x03", "\x03\x00\x10\x04").want("retries", "int: 3 null").
+		want("cents", "away").wantReason("cents", "look for its values in retries, cents_int").want("cents_int", "int: null 4")
 
 	// No decoder would take these bytes for a double.
 	wantCells(t, []shred.Schema{protobufVersion("int32 retries = 2;"), protobufVersion("double price = 2;")}, "\x01\x00\x10\x03", "retries=3 price=0")
@@ -363,7 +365,7 @@ func TestAliasesAndDefaultsOfVersionsFarBackStillCount(t *testing.T) {
 	versions := avroInts("a", "b<a x=5")
 	versions = append(versions, slices.Repeat([]shred.Schema{lengthened(avroInts("b x=6")[0])}, 9)...)
 	versions = append(versions, avroInts("c<b y<x=7 z=8")...)
-	const value, want = "\x00\x00\x00\x00\x01\x02", "a=1 b=1 x=5 c=1 y=5 z=8"
+	const value, want = "\x00\x00\x00\x00\x01\x02", "a=1 b=1 c=1 y=7 z=8"
 	for _, steps := range [][]int{{12}, {1, 12}, {2, 7, 11, 12}} {
 		layout := Layout{Extra: true}
 		for _, n := range steps {
@@ -397,7 +399,7 @@ func TestAStoredLayoutKeepsItsPackedFillsAndOutlines(t *testing.T) {
 	}
 	next, _ := related(layout, append(versions, avroInts("c<b y<x=6")...)...).Packed()
 	data, _, _ = rewrite(t, next, data, RewriteOptions{Refill: true})
-	if got := cellsOf(t, data, value); got != "a=1 b=1 x=5 c=1 y=5" {
+	if got := cellsOf(t, data, value); got != "a=1 b=1 c=1 y=6" {
 		t.Errorf("after another version the row has %s", got)
 	}
 
@@ -407,35 +409,35 @@ func TestAStoredLayoutKeepsItsPackedFillsAndOutlines(t *testing.T) {
 	}
 }
 
-func TestOnlyARowThatIsOlderThanItsFieldGetsTheFirstDefault(t *testing.T) {
+func TestOnlyARowThatIsOlderThanItsFieldGetsTheNewestDefault(t *testing.T) {
 	tip := func(n string) shred.Schema {
 		return avroVersion(intPrice + `,{"name":"tip","type":["int","null"],"default":` + n + `}`)
 	}
 	refund := shred.Schema{Type: shred.Avro, Text: `{"type":"record","name":"Refund","fields":[` + intPrice + `]}`}
 	versions := []shred.Schema{avroVersion(intPrice), refund, tip("1"), tip("2"), avroVersion(intPrice + " ")}
-	wantCells(t, versions, "\x01\x0e", "price=7 tip=1")
+	wantCells(t, versions, "\x01\x0e", "price=7 tip=2")
 	wantCells(t, versions, "\x02\x0e", "price=7")     // another record
 	wantCells(t, versions, "\x03\x0e\x02", "price=7") // a null of its own
 	wantCells(t, versions, "\x05\x0e", "price=7")     // the field has been dropped
 }
 
-func TestAColumnThatCannotHoldTheFirstDefaultGetsItsOwn(t *testing.T) {
+func TestARenamedAndRetypedFieldHasItsNewestDefault(t *testing.T) {
 	versions := []shred.Schema{
 		avroVersion(intPrice),
 		avroVersion(intPrice + `,{"name":"tip","type":"int","default":1}`),
 		avroVersion(intPrice + `,{"name":"thanks","aliases":["tip"],"type":"string","default":"none"}`),
 	}
-	wantCells(t, versions, "\x01\x0e", "price=7 tip=1 thanks=none")
+	wantCells(t, versions, "\x01\x0e", "price=7 thanks=none")
 
 	within := func(field string) shred.Schema {
 		return avroVersion(intPrice + `,{"name":"x","type":{"type":"record","name":"X","fields":[` + field + `]},"default":{}}`)
 	}
 	versions[1] = within(`{"name":"tip","type":"int","default":1}`)
 	versions[2] = within(`{"name":"thanks","aliases":["tip"],"type":"string","default":"none"}`)
-	wantCells(t, versions, "\x01\x0e", "price=7 x.tip=1 x.thanks=none")
+	wantCells(t, versions, "\x01\x0e", "price=7 x.thanks=none")
 }
 
-func TestANarrowerColumnHasItsOwnDefault(t *testing.T) {
+func TestEachNameHasItsOwnDefault(t *testing.T) {
 	decimal := func(precision, scale int, digits string) string {
 		return fmt.Sprintf(`"type":{"type":"bytes","logicalType":"decimal","precision":%d,"scale":%d},"default":"%s"`, precision, scale, digits)
 	}
@@ -445,13 +447,13 @@ func TestANarrowerColumnHasItsOwnDefault(t *testing.T) {
 		"a=125 b=15":                   {decimal(10, 2, d125), decimal(10, 1, d15)},
 		"a=125 b=25":                   {decimal(3, 0, d125), decimal(2, 0, d25)},
 		"a=125 b=15 c=25":              {decimal(10, 2, d125), decimal(10, 1, d15), decimal(12, 1, d25)},
-		"a=15 b=150":                   {decimal(10, 1, d15), decimal(11, 2, d25)},
-		"a=5 b=5":                      {`"type":"int","default":5`, decimal(10, 0, d25)},
+		"a=15 b=25":                    {decimal(10, 1, d15), decimal(11, 2, d25)},
+		"a=5 b=25":                     {`"type":"int","default":5`, decimal(10, 0, d25)},
 		"a=500 b=25":                   {`"type":"int","default":500`, decimal(2, 0, d25)},
 		"a=1.25 b=2":                   {`"type":"double","default":1.25`, `"type":"int","default":2`},
 		"a=5e+09 b=2":                  {`"type":"long","default":5000000000`, `"type":"int","default":2`},
-		"a=1 b=1":                      {`"type":"int","default":1`, `"type":"long","default":2`},
-		"a=3 b=3":                      {`"type":"long","default":3`, `"type":"int"`},
+		"a=1 b=2":                      {`"type":"int","default":1`, `"type":"long","default":2`},
+		"a=3":                          {`"type":"long","default":3`, `"type":"int"`},
 		"a.element0=1.25 b.element0=2": {`"type":{"type":"array","items":"double"},"default":[1.25]`, `"type":{"type":"array","items":"int"},"default":[2]`},
 	} {
 		versions := []shred.Schema{avroVersion(intPrice)}
@@ -607,8 +609,8 @@ func TestProtobufNumbersAreFollowedInTheOrderOfTheSubject(t *testing.T) {
 		want          string
 	}{
 		"renamed, then dropped":                 {registered(2, 3, without), registered(3, 2, cost), "id=1 price=3 cost=3"},
-		"dropped, then reused":                  {registered(3, 2, without), registered(2, 3, cost), "id=1 price=3 cost=0"},
-		"dropped by a version that is now gone": {registered(2, 0, without), registered(3, 3, cost), "id=1 price=3 cost=0"},
+		"dropped, then reused":                  {registered(3, 2, without), registered(2, 3, cost), "id=1 price=3"},
+		"dropped by a version that is now gone": {registered(2, 0, without), registered(3, 3, cost), "id=1 price=3"},
 	} {
 		if got := cellsUnder(t, "\x01\x00\x08\x01\x10\x03", first, c.without, c.cost); got != c.want {
 			t.Errorf("%s: the row has %s; want %s", name, got, c.want)
@@ -628,8 +630,8 @@ func TestAFieldThatTakesAnothersNameIsInThatColumnInOlderRows(t *testing.T) {
 	}
 	wantCells(t, avro, "\x02\x02\x0e", "b=7 a=1")
 
-	// The first field's default may have been shown already.
-	wantCells(t, avroInts("b", "a=5 b", "b", "a<b"), "\x01\x0e", "b=7 a=5")
+	// That also takes the place of the first field's default.
+	wantCells(t, avroInts("b", "a=5 b", "b", "a<b"), "\x01\x0e", "b=7 a=7")
 }
 
 // Four fields come and go, and take each other's names. Each has its own number as its value.
@@ -667,12 +669,10 @@ func TestNoNameOfAFieldIsNullInOlderRowsThoughNamesPassBetweenFields(t *testing.
 			for n := w + 1; n <= len(versions); n++ {
 				layout = related(layout, versions[:n]...)
 				data, _ := write(t, layout, eventsOf(string(value)), 1)
-				shown := cells
 				cells = strings.Fields(boundCellsOf(t, layout, data, string(value)))
 				isWrong := slices.ContainsFunc(cells, func(c string) bool { return !hasHad[c] && !strings.HasSuffix(c, "=0") })
-				hasLost := slices.ContainsFunc(shown, func(c string) bool { return !slices.Contains(cells, c) })
-				if isWrong || hasLost {
-					t.Fatalf("seed %d, %v: a row of version %d had %v, and has %v", seed, numbers[:n], w+1, shown, cells)
+				if isWrong {
+					t.Fatalf("seed %d, %v: a row of version %d has %v", seed, numbers[:n], w+1, cells)
 				}
 				// Under each name, engines find what a reader with the latest version gets.
 				columns, _ := layout.Shown(shred.Naming{})

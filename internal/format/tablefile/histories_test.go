@@ -68,18 +68,15 @@ func TestNamesKeepTheirValuesThroughEventfulHistories(t *testing.T) {
 	})
 }
 
-// unframe takes the ids off some values of the tail, if the table is to try their versions.
+// unframe takes the ids off some values of the newest version, which the table is to expect from now on.
 func (s *story) unframe() {
-	s.layout.Unframed = nil
-	for _, schema := range slices.Backward(s.schemas) {
-		if !s.deleted[schema.ID] && len(s.layout.Unframed) < shred.MaxUnframed {
-			s.layout.Unframed = append(s.layout.Unframed, schema.ID)
-		}
-	}
+	newest := shred.ValueSchema{ID: len(s.schemas), SinceMs: 1.8e12 + int64(len(s.schemas))}
+	s.layout = s.layout.WithUnframed(append(slices.Clip(s.layout.Unframed), newest), s.layout.Version+1)
+	s.layout.Version++
 	for _, e := range s.events[s.folded:] {
-		if slices.Contains(s.layout.Unframed, e.writer.schema.ID) && s.oneIn(3) {
+		e.CommitMillis = newest.SinceMs
+		if e.writer.schema.ID == newest.ID && s.oneIn(2) {
 			e.Value = e.body
-			e.unframed = true
 		}
 	}
 }

@@ -61,9 +61,9 @@ func TestARecordKeepsItsColumnsWhenItBecomesABranchOfAUnion(t *testing.T) {
 	newNamedTable(t, orderOrRefund).fold("\x01\x00"+seven).register(order).fold("\x02"+five).
 		want("amount", "away").backfill().want("amount", "long: 7 5")
 
-	// The column cannot hold that version's values.
+	// The first column cannot hold that version's values.
 	fractions := shred.Schema{Text: `["null",` + avroRecord("Order", `{"name":"amount","type":"double"}`) + `]`}
-	newNamedTable(t, order).fold("\x01"+five).register(fractions).fold("\x02\x02"+fiveAndAHalf).backfill().want("amount", "away")
+	newNamedTable(t, order).fold("\x01"+five).register(fractions).fold("\x02\x02"+fiveAndAHalf).backfill().want("amount", "double: 5 5.5")
 }
 
 func TestTheBranchOfAUnionHasTheRowsFromWhenItWasTheWholeValue(t *testing.T) {
@@ -103,7 +103,7 @@ func TestARowWithAnUnknownFieldStillGainsOnceItsZeroHasChanged(t *testing.T) {
 			for _, fields := range []string{"int32 fee = 1; int32 tax = 3;" + c[0], "int32 cost = 1; optional int32 tax = 3;" + c[1]} {
 				x.register(protobufVersion(fields)).backfill()
 			}
-			x.want("cost", "int: 1 2").want("tax", "int: 0 7")
+			x.want("cost", "int: 1 2").want("tax", "int: null 7")
 		})
 	}
 }
@@ -158,23 +158,6 @@ func TestAStoredLayoutStillFillsTheBranchOfAUnion(t *testing.T) {
 	x.fold("\x01\x0a\x00").want("value.Order.amount", "long: 5")
 }
 
-func TestAValueWithTwoReadingsKeepsItsErrorUntilOneVersionIsDeleted(t *testing.T) {
-	// It is a float under the first version, and a string under the second.
-	disputed := func() *namedTable {
-		x := newNamedTable(t, avroField("level", `"float"`), avroField("note", `"string"`))
-		x.layout.Unframed = []int{2, 1}
-		x.foldAsTheyAre("\x06abc").want("note", "string: null!")
-		return x.register(avroField("a", `"double"`), avroField("b", `"double"`), avroField("c", `"double"`))
-	}
-	x := disputed()
-	x.layout.Unframed = []int{5, 4, 3, 2}
-	x.backfill().want("note", "string: null!")
-
-	x = disputed()
-	x.layout.Unframed = []int{4, 3, 2}
-	x.backfill().want("note", "string: abc")
-}
-
 func TestABranchTakesARenamedRecordFromTheColumnThatHasAllItsMembers(t *testing.T) {
 	order := func(name, aliases, more string) string {
 		return avroRecord("Order", `{"name":"`+name+`","aliases":[`+aliases+`],"type":`+avroRecord("Place", `{"name":"lat","type":"int"}`+more)+`}`)
@@ -211,13 +194,13 @@ func TestTheTextOfAUnionHasNoNameIfItLacksTheBareRecords(t *testing.T) {
 		want("value", `string: {"amount":1} {"why":4}`)
 }
 
-func TestABranchLosesItsNameIfItHasRowsThatReadersNowTakeForAnother(t *testing.T) {
+func TestABranchLosesTheRowsThatReadersNowTakeForAnother(t *testing.T) {
 	const amount = `{"name":"amount","type":"int"}`
 	sale, purchase := avroRecord("sales.Order", amount), avroRecord("purchases.Order", amount)
 	one, both := shred.Schema{Text: `["string",` + purchase + "]"}, shred.Schema{Text: `["string",` + purchase + "," + sale + "]"}
 	newNamedTable(t, shred.Schema{Text: sale}).fold("\x01\x02").register(one).backfill().want("value.Order.amount", "int: 1").
 		register(both).fold("\x03\x02\x04", "\x03\x04\x06").backfill().
-		want("value.Order", "away").want("value.Order_.amount", "int: 1 null 3").want("amount", "int: 1 2 3")
+		want("value.Order.amount", "int: null 2 null").want("value.Order_.amount", "int: 1 null 3").want("amount", "int: 1 2 3")
 
 	newNamedTable(t, shred.Schema{Text: sale}).fold("\x01\x02").register(both).fold("\x02\x02\x04").backfill().
 		want("value.Order.amount", "int: null 2").want("value.Order_.amount", "int: 1 null")

@@ -67,7 +67,9 @@ func (s *story) checkNames(files []typedFile, progress shred.Progress) {
 	}
 	shown, away := s.layout.Shown(s.layout.Naming(progress))
 	for _, a := range away {
-		if progress.Settled >= s.layout.Version && !strings.Contains(a.Reason, "units") {
+		isRenamed := s.renaming && strings.Contains(a.Reason, "renamed") || s.language == shred.Avro && isPromotedBranch(a)
+		hasNoType := strings.Contains(a.Reason, "units") || strings.Contains(a.Reason, "and text does")
+		if progress.Settled >= s.layout.Version && !hasNoType && !isRenamed {
 			s.t.Fatalf("all rows have caught up, and %v", a)
 		}
 	}
@@ -175,4 +177,10 @@ func isColumnPath(members []column.Column, path []string) bool {
 		}
 		return c.Kind != column.Struct || len(rest) == 0 || isColumnPath(c.Children, rest)
 	})
+}
+
+// isPromotedBranch reports whether a name is away because readers now take its branch of a union for one of another type.
+func isPromotedBranch(a shred.Absence) bool {
+	branch := a.Name[strings.LastIndexByte(a.Name, '.')+1:]
+	return strings.Contains(a.Reason, "renamed") && slices.Contains([]string{"int", "long", "float", "string", "bytes"}, branch)
 }

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/twmb/avro"
-
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/idl"
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -25,12 +23,12 @@ import (
 //
 //   - every cell holds a scalar of its event, from the place that its column stands for;
 //   - a column always stands for the same field, spelled the same way;
-//   - a cell that has been seen is still there;
+//   - a cell of JSON that has been seen is still there, and any other row that has caught up has the cells of a new one;
 //   - a field's name is only on a column that has all its values: see checkNames;
 //   - a scalar that is in no column is in _kafka_extra or _kafka_value, from format level 2.
 //
 // Some stories rename fields and give them defaults. From format level 3, a row that is new or
-// has been backfilled then has in each version's columns what a reader with that version gets.
+// has been backfilled then has in the latest version's columns what a reader with that version gets.
 type story struct {
 	modeler
 	t *testing.T
@@ -66,9 +64,6 @@ type storyEvent struct {
 	writer  version
 	ahead   bool // it has fields that the schema which it names lacks
 	seen    []cell
-
-	unframed bool // it is binary and names no schema, so two versions may read it differently
-	disputed bool // they do, and its row has an error
 }
 
 // secondLevel had _kafka_extra, and no fills.
@@ -294,7 +289,7 @@ func (s *story) upkeep(merging bool) {
 	for i := 0; i < len(s.files) && s.layout.Extra; i++ {
 		f := s.files[i]
 		data, info, _ := rewrite(s.t, s.layout, f.data, RewriteOptions{
-			Hidden: !readRows(s.t, f.data)[0].hasExtra, Refill: f.refilled < s.layout.Refilled(), Replace: s.layout.ReplacesSince(f.refilled),
+			Hidden: !readRows(s.t, f.data)[0].hasExtra, Refill: f.refilled < s.layout.Refilled(),
 		})
 		s.files[i] = typedFile{data, info.Layout, info.Refilled}
 		s.inspectCaughtUp(data)
@@ -316,29 +311,21 @@ func (s *story) upkeep(merging bool) {
 	}
 }
 
-// hasSecondReading reports whether a stock library reads all of e's bytes by another Avro version.
-func (s *story) hasSecondReading(e *storyEvent) bool {
-	return slices.ContainsFunc(s.schemas, func(other shred.Schema) bool {
-		if other.ID == e.writer.schema.ID || other.Type != shred.Avro {
-			return false
-		}
-		var value any
-		rest, err := must(avro.Parse(other.Text)).Decode(e.body, &value)
-		return err == nil && len(rest) == 0
-	})
-}
-
 // inspectCaughtUp is inspect for a file that waits for no backfill.
 func (s *story) inspectCaughtUp(data []byte) {
 	s.inspect(data)
-	if !s.renaming || s.level < level.Newest || s.layout.Unrelated() {
+	if s.language == shred.JSON || s.level < level.Newest || s.layout.Unrelated() {
 		return
 	}
-	for _, got := range must(read(data, nil)) {
-		for _, reader := range s.versions[:len(s.schemas)] {
-			if e := s.events[got.Offset]; !e.ahead && !e.disputed {
-				s.compareWithReader(e, reader)
-			}
+	events := must(read(data, nil))
+	fresh, _ := write(s.t, s.layout, events, len(events))
+	for i, row := range readRows(s.t, fresh) {
+		e := s.events[events[i].Offset]
+		if !slices.EqualFunc(row.cells, e.seen, cell.equals) {
+			s.t.Fatalf("%q has the cells %v, and a new row has %v", e.Value, e.seen, row.cells)
+		}
+		if s.renaming && !e.ahead {
+			s.compareWithReader(e, s.versions[len(s.schemas)-1])
 		}
 	}
 }
@@ -353,22 +340,13 @@ func (s *story) compareWithReader(e *storyEvent, reader version) {
 	}
 	got, want := map[int]int{}, map[int]int{}
 	count := func(counts map[int]int) func(int, []string) {
-		return func(n int, _ []string) {
-			// A field that has been dropped gets no default.
-			if n < firstFallback || reader.schema.ID >= e.writer.schema.ID {
-				counts[n]++
-			}
-		}
+		return func(n int, _ []string) { counts[n]++ }
 	}
 	eachScalar(resolve(e.body), nil, count(want))
 	for _, c := range e.seen {
 		if fillsColumn(s.layout.Plans[i].Root, c.steps[len(c.steps)-1].column.ID) {
 			eachScalar(c.value, nil, count(got))
 		}
-	}
-	// Avro's aliases lead only to older versions, so an older reader gets less than its columns have.
-	if s.language == shred.Avro && reader.schema.ID < e.writer.schema.ID {
-		maps.DeleteFunc(got, func(n, _ int) bool { return want[n] == 0 })
 	}
 	if !maps.Equal(got, want) {
 		s.t.Fatalf("in an event of version %d, a reader of version %d finds %v, and its columns have %v\ncells %v", e.writer.schema.ID, reader.schema.ID, want, got, e.seen)
@@ -407,12 +385,11 @@ func (s *story) inspect(data []byte) {
 			fail("consumers get %q", got.Value)
 		}
 		for _, c := range e.seen {
-			if !slices.ContainsFunc(row.cells, c.equals) {
+			if s.language == shred.JSON && !slices.ContainsFunc(row.cells, c.equals) {
 				fail("the cell %v has changed or is gone", c)
 			}
 		}
 		e.seen = row.cells
-		e.disputed = e.unframed && row.unfit && s.hasSecondReading(e)
 
 		missing := maps.Clone(e.planted)
 		for _, c := range row.cells {
@@ -430,7 +407,7 @@ func (s *story) inspect(data []byte) {
 			fail("SQL cannot reach %v", missing)
 		}
 		// One with fields that its version lacks has an error if their columns cannot take them.
-		if isTail := int(got.Offset) >= s.folded; isTail && row.hasExtra && row.whole && s.language != shred.JSON && !(underNumbers && row.unfit) && !e.disputed {
+		if isTail := int(got.Offset) >= s.folded; isTail && row.hasExtra && row.whole && s.language != shred.JSON && !(underNumbers && row.unfit) {
 			fail("a value that follows its schema is not typed")
 		}
 	}
@@ -498,7 +475,7 @@ func TestColumnsKeepTheirMeaningThroughCompatibleChanges(t *testing.T) {
 	}
 }
 
-func TestEachVersionsColumnsHaveWhatItsReadersGet(t *testing.T) {
+func TestTheLatestVersionsColumnsHaveWhatItsReadersGet(t *testing.T) {
 	for _, language := range []shred.Type{shred.Avro, shred.Protobuf} {
 		for seed := range uint64(30) {
 			t.Run(fmt.Sprint(language, "/", seed), func(t *testing.T) { tell(t, seed, language, true) })

@@ -51,11 +51,30 @@ func (x *namedTable) foldAsTheyAre(values ...string) *namedTable {
 	for _, value := range values {
 		x.events = append(x.events, Event{Offset: record.Offset(len(x.events)), CommitMillis: x.nowMs, Record: record.Record{Value: []byte(value)}})
 	}
-	x.layout = shred.Infer(x.layout, x.survey(x.events[first:]))
+	x.grow(x.events[first:])
 	data, _ := write(x.t, x.layout, x.events[first:], len(values))
 	wantEvents(x.t, data, nil, x.events[first:])
 	x.files = append(x.files, typedFile{data, x.layout.Version, x.layout.Refilled()})
 	x.outgrown = progressOf(x.layout, x.files, x.outgrown, data).Outgrown
+	return x
+}
+
+// grow gives the layout what some events need, as a fold or a backfill does.
+func (x *namedTable) grow(events []Event) {
+	for again := true; again; {
+		survey, version := x.survey(events), x.layout.Version
+		if survey.HasOutgrown() {
+			x.layout = related(x.layout.Outgrow(survey), x.versions...)
+		}
+		x.layout = shred.Infer(x.layout, survey)
+		again = x.layout.Version != version
+	}
+}
+
+// unframed names the schemas of the values without an id.
+func (x *namedTable) unframed(schemas ...shred.ValueSchema) *namedTable {
+	x.layout = x.layout.WithUnframed(schemas, x.layout.Version+1)
+	x.layout.Version++
 	return x
 }
 
@@ -70,8 +89,11 @@ func (x *namedTable) survey(events []Event) *shred.Survey {
 
 func (x *namedTable) backfill() *namedTable {
 	var all []Event
+	if !x.layout.Whole {
+		x.grow(x.events)
+	}
 	for i, f := range x.files {
-		data, info, _ := rewrite(x.t, x.layout, f.data, RewriteOptions{Refill: f.refilled < x.layout.Refilled(), Replace: x.layout.ReplacesSince(f.refilled)})
+		data, info, _ := rewrite(x.t, x.layout, f.data, RewriteOptions{Refill: f.refilled < x.layout.Refilled()})
 		x.files[i] = typedFile{data, info.Layout, info.Refilled}
 		all = append(all, must(read(data, nil))...)
 	}
@@ -177,7 +199,7 @@ func TestAFieldsNameEndsOnAColumnThatHasTheValuesOfAllItsTypes(t *testing.T) {
 		{`{"type":"int","logicalType":"date"}`, "\x0e", `"string"`, "\x02a", "string: 1970-01-08 a"},
 		{`"double"`, fiveAndAHalf, `"int"`, "\x0e", "double: 5.5 7"},
 		{`"float"`, "\x00\x00\xb0\x40", `"long"`, "\x0e", "double: 5.5 7"},
-		{`"boolean"`, "\x01", `"int"`, "\x0e", "string: true 7"},
+		{`"boolean"`, "\x01", `"int"`, "\x0e", "away"},
 		{`"null"`, "", `["null","int"]`, "\x02\x0e", "int: null 7"},
 		{`"string"`, "\x02a", `"bytes"`, "\x02\xff", "binary: a \xff"},
 		{`"int"`, "\x0e", `"bytes"`, "\x02\xff", "away"},
@@ -187,8 +209,9 @@ func TestAFieldsNameEndsOnAColumnThatHasTheValuesOfAllItsTypes(t *testing.T) {
 		{decimal(10, 2), "\x02\x7d", decimal(10, 4), "\x02\x7e", "decimal(12, 4): 12500 126"},
 		{decimal(64, 2), "\x02\x7d", decimal(64, 4), "\x02\x7d", "string: 1.25 0.0125"},
 		{list(`"int"`), "\x04\x02\x04\x00", list(`"double"`), "\x02" + fiveAndAHalf + "\x00", "list: 1,2 5.5"},
-		{list(`"int"`), "\x04\x02\x04\x00", list(`"boolean"`), "\x02\x01\x00", "list: 1,2 true"},
-		{`"int"`, "\x0e", list(place), "\x04\x02\x04\x02a\x00\x02b\x02\x02c\x00\x04\x00\x00", `string: 7 [{"lat":1,"tags":{"a":null,"b":"c"}},{"lat":2,"tags":{}}]`},
+		{list(`"int"`), "\x04\x02\x04\x00", list(`"boolean"`), "\x02\x01\x00", "away"},
+		{list(`"int"`), "\x04\x02\x04\x00", list(`"string"`), "\x02\x02a\x00", "list: 1,2 a"},
+		{list(place), "\x04\x02\x04\x02a\x00\x02b\x02\x02c\x00\x04\x00\x00", `"string"`, "\x027", `string: [{"lat":1,"tags":{"a":null,"b":"c"}},{"lat":2,"tags":{}}] 7`},
 		{place, "\x02\x00", `["null",` + place + `,"int"]`, "\x04\x0e", `string: {"lat":1,"tags":{}} 7`},
 	} {
 		t.Run(c.first+" to "+c.second, func(t *testing.T) {
@@ -252,7 +275,7 @@ func TestAFieldThatOlderRowsHaveAmongTheirLeftoversWaitsForThem(t *testing.T) {
 func TestAColumnWhoseNameHasPassedToAnotherFieldHasOnlyThatField(t *testing.T) {
 	newNamedTable(t, protobufVersion("int32 a = 1; int32 b = 2;")).fold("\x01\x00\x08\x01\x10\x07").
 		register(protobufVersion("int32 a = 2;")).fold("\x02\x00\x10\x08").want("a", "away").
-		backfill().want("a", "int: 7 8").want("b", "int: 7 8")
+		backfill().want("a", "int: 7 8").want("b", "away").want("b_int", "int: 7 8")
 }
 
 func TestADefaultThatCannotBeFilledInLeavesItsNameOnNoColumn(t *testing.T) {
@@ -306,53 +329,29 @@ func TestJSONOfAnotherTypeIsReadAsItsColumnsIfItCanBe(t *testing.T) {
 	newNamedTable(t).fold(`{"id":17,"total":10,"city":"Oslo","paid":true}`).
 		fold(`{"id":"17","total":"10.00","city":7.50,"paid":"false"}`, `{"id": "-1.0", "total": "1e1", "city": {"a": [1]}}`).
 		want("id", "long: 17 17 -1").want("total", "double: 10 10 10").want("city", `string: Oslo 7.50 {"a": [1]}`).want("paid", "boolean: 1 0 null")
-	newNamedTable(t).fold(`{"id":17}`).fold(`{"id":"A-18"}`, `{"id":"007"}`, `{"id":""}`, `{"id":"1 "}`, `{"id":1.5}`).want("id", "long: 17 null! null! null! null! null!")
+	newNamedTable(t).fold(`{"at":1700000000000}`).fold(`{"at":"A-18"}`, `{"at":"007"}`, `{"at":""}`, `{"at":"1 "}`, `{"at":1.5}`).
+		want("at", "long: 1.7e+12 null! null! null! null! null!")
 }
 
-func TestStrayValuesRetypeNothing(t *testing.T) {
-	x := newNamedTable(t).fold(`{"id":17}`).fold(`{"id":"A-18"}`)
-	// `live` and backfills meet the same event again.
-	for range 30 {
-		x.layout = shred.Infer(x.layout, x.survey(x.events[1:]))
-	}
-	x.want("id", "long: 17 null!")
-
-	// Neither do some a day, or any number that are each among very many.
-	for range 20 {
-		x.nowMs += 6 * 60 * 60 * 1000
-		x.fold(`{"id":"A-18"}`)
-	}
-	for range 20 {
-		x.fold(append(slices.Repeat([]string{`{"id":1}`}, 200), `{"id":"A-18"}`)...)
-	}
-	if len(x.layout.Typed) != 1 {
-		t.Errorf("the table has %+v", x.layout.Typed)
-	}
+func TestStrayValuesRetypeNothingButAnID(t *testing.T) {
+	newNamedTable(t).fold(`{"total":9}`, `{"total":100}`).fold(slices.Repeat([]string{`{"total":"n/a"}`}, 20)...).backfill().
+		want("total", "double: 9 100"+strings.Repeat(" null!", 20))
 }
 
-func TestMoreThanStrayValuesMoveANameToText(t *testing.T) {
-	drifted := slices.Repeat([]string{`{"id":"A","at":{"n":[1,"b"]},"tip":1}`}, 10)
-	const first = `{"id":17,"at":{"n":[2]},"tip":1}`
-	ids, lists := "string: 17"+strings.Repeat(" A", 10), "list: 2"+strings.Repeat(" 1,b", 10)
-
-	newNamedTable(t).fold(first).fold(drifted...).want("id", "away").backfill().want("id", ids).want("at.n", lists)
-
-	trickle := newNamedTable(t).fold(first)
-	for _, value := range drifted {
-		trickle.fold(value)
-	}
-	trickle.backfill().want("id", ids).want("at.n", lists).want("tip", "double:"+strings.Repeat(" 1", 11))
-
-	// The list of text meets what is no list.
-	trickle.fold(slices.Repeat([]string{`{"at":{"n":3}}`}, 10)...).backfill().
-		want("at.n", "string: [2]"+strings.Repeat(` [1,"b"]`, 10)+strings.Repeat(" 3", 10))
+func TestAnIDThatIsNoNumberMovesItsNameToText(t *testing.T) {
+	const first, drifted = `{"id":17,"at":{"ids":[2]},"tip":1}`, `{"id":"A","at":{"ids":[1,"b"]},"tip":1}`
+	newNamedTable(t).fold(first).fold(drifted).want("id", "away").
+		backfill().want("id", "string: 17 A").want("at.ids", "list: 2 1,b").want("tip", "double: 1 1").
+		fold(`{"at":{"ids":3}}`).want("at.ids", "list: 2 1,b null!")
 
 	// A field that is named like the column which was made for the text is another.
-	newNamedTable(t).fold(first).fold(drifted...).fold(`{"id":"A","id_string":"B"}`).backfill().
-		want("id", ids+" A").want("id_string", "string:"+strings.Repeat(" null", 11)+" B")
+	newNamedTable(t).fold(first).fold(drifted).fold(`{"id":"A","id_string":"B"}`).backfill().
+		want("id", "string: 17 A A").want("id_string", "string: null null B")
+}
 
-	mixed := slices.Concat(slices.Repeat([]string{`{"id":17}`}, 11), drifted)
-	newNamedTable(t).fold(mixed...).want("id", "string:"+strings.Repeat(" 17", 11)+strings.Repeat(" A", 10))
+func TestAFieldWhoseFirstValuesAreMixedIsText(t *testing.T) {
+	mixed := slices.Concat(slices.Repeat([]string{`{"zip":17}`}, 11), slices.Repeat([]string{`{"zip":"A"}`}, 10))
+	newNamedTable(t).fold(mixed...).want("zip", "string:"+strings.Repeat(" 17", 11)+strings.Repeat(" A", 10))
 }
 
 // The release before Editions had a column of bare numbers for such a time, and moved no name.
@@ -377,16 +376,15 @@ func TestATableOfAnEarlierEditionCatchesUp(t *testing.T) {
 func TestInferredNamesOfAnEarlierEditionWaitOnlyForRowsWithLeftovers(t *testing.T) {
 	upgraded := func(second string) *namedTable {
 		x := newNamedTable(t).fold(`{"id":17,"at":{"qty":1}}`).fold(second)
-		x.layout.Edition, x.layout.Claims, x.layout.Gains, x.layout.Strays = 0, nil, nil, nil
+		x.layout.Edition, x.layout.Claims, x.layout.Gains = 0, nil, nil
 		return x.register()
 	}
 	upgraded(`{"id":18}`).want("id", "long: 17 18").want("at.qty", "double: 1 null")
-	upgraded(`{"id":"A"}`).want("id", "away").want("at", "away").
+	upgraded(`{"at":{"qty":"A"}}`).want("id", "away").want("at", "away").
 		backfill().want("id", "long: 17 null!").want("at.qty", "double: 1 null!")
 }
 
-// A new table has the branch as u.int. Here that name must fail, and not give the null of a column that nothing fills.
-func TestARetypedBranchOfAnEarlierEditionLeavesNoColumnUnderItsOldName(t *testing.T) {
+func TestARetypedBranchOfAnEarlierEditionGetsTheNameThatANewTableHas(t *testing.T) {
 	version := func(branch string) []shred.Schema {
 		return []shred.Schema{avroVersion(`{"name":"u","type":[` + branch + `,"string"]}`)}
 	}
@@ -396,8 +394,8 @@ func TestARetypedBranchOfAnEarlierEditionLeavesNoColumnUnderItsOldName(t *testin
 	x := newNamedTable(t, version(`"int"`)...).fold("\x01\x00\x0e")
 	x.layout.Edition, x.layout.Claims, x.layout.Gains = 0, nil, nil
 	x.versions = version(date)
-	x.register().want("u.int", "missing").want("u.int_date", "away")
-	x.backfill().fold("\x01\x00\x10").want("u.int", "missing").want("u.int_date", "date: 7 8")
+	x.register().want("u.int", "away")
+	x.backfill().fold("\x01\x00\x10").want("u.int", "date: 7 8")
 }
 
 func TestAStoredLayoutKeepsItsNames(t *testing.T) {
@@ -407,9 +405,6 @@ func TestAStoredLayoutKeepsItsNames(t *testing.T) {
 	x.layout = Layout{}
 	check(t, json.Unmarshal(pinned.File(t, "names-v4.layout", made), &x.layout))
 	x.want("id", "away").backfill().want("id", "string: 17"+strings.Repeat(" A", 10)+" null! 7")
-	if len(x.layout.Strays) != 1 {
-		t.Errorf("the layout has the strays %v", x.layout.Strays)
-	}
 }
 
 func TestAnEnumsNumberGetsTheSymbolThatALaterVersionGivesIt(t *testing.T) {
@@ -438,46 +433,6 @@ func TestANewFieldThatTakesAnothersNameHasItsDefaultInOlderRows(t *testing.T) {
 			register(protobufVersion(enum+c.kind+" title = 2;"+c.kind+" name = 4;")).fold("\x02\x00"+c.newer).
 			backfill().want("name", c.want)
 	}
-}
-
-func TestBytesThatTwoVersionsReadDifferentlyAreNotGuessedAt(t *testing.T) {
-	const enum = `{"name":"a","type":{"type":"enum","name":"S","symbols":[%s]}}`
-	symbols := []shred.Schema{avroVersion(fmt.Sprintf(enum, `"NEW","PAID","SENT"`)), avroVersion(fmt.Sprintf(enum, `"NEW","PAID","PACKED","SENT"`))}
-	toTime := []shred.Schema{avroField("a", `"long"`), avroField("a", `{"type":"long","logicalType":"timestamp-millis"}`)}
-	for name, c := range map[string]struct {
-		versions    []shred.Schema
-		value, want string
-	}{
-		"fields change places":      {avroInts("a b", "b a"), "\x02\x04", "int: null!"},
-		"one gives way to another":  {avroInts("a b", "a c=0"), "\x02\x04", "int: null!"},
-		"with a version in between": {avroInts("a b", "a", "a c=0"), "\x02\x04", "int: null!"},
-		"a symbol has moved":        {symbols, "\x04", "string: null!"},
-		"a symbol has stayed":       {symbols, "\x02", "string: PAID"},
-		"only one has the symbol":   {symbols, "\x06", "string: SENT"},
-		"both readings agree":       {avroInts("a b", "b a"), "\x02\x02", "int: 1"},
-		"a field is renamed":        {avroInts("b", "a<b"), "\x02", "int: 1"},
-		"a field comes and goes":    {avroInts("a", "a b=5", "a=0"), "\x02", "int: 1"},
-		"a number is widened":       {[]shred.Schema{avroField("a", `"int"`), avroField("a", `"long"`)}, "\x02", "long: 1"},
-		"a number becomes a time":   {toTime, "\x02", "timestamptz: 1000"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			x := newNamedTable(t, c.versions...)
-			for id := len(c.versions); id > 0; id-- {
-				x.layout.Unframed = append(x.layout.Unframed, id)
-			}
-			x.foldAsTheyAre(c.value).want("a", c.want).backfill().want("a", c.want)
-		})
-	}
-}
-
-func TestARowThatALaterVersionWouldReadDifferentlyKeepsItsCells(t *testing.T) {
-	versions := avroInts("a b", "a c=9")
-	x := newNamedTable(t, versions[0])
-	x.layout.Unframed = []int{1}
-	x.foldAsTheyAre("\x02\x04").register(versions[1])
-	x.layout.Unframed = []int{2, 1}
-	// Its cells tell which version it is of, so it gets the default too.
-	x.backfill().want("b", "int: 2").want("c", "int: 9")
 }
 
 func TestAKeyGetsItsTextWhenItsVersionIsRegisteredLate(t *testing.T) {

@@ -22,8 +22,9 @@ func TestARenamedFieldHasItsValuesInOlderJSONRows(t *testing.T) {
 	versions := avroInts("fee", "cost<fee")
 	newNamedTable(t).fold(`{"fee":1.5}`).register(versions[0]).fold("\x01\x04").backfill().
 		register(versions[1]).fold("\x02\x06").want("cost", "away").
-		backfill().want("cost", "double: 1.5 2 3").want("fee", "double: 1.5 2 3")
+		backfill().want("cost", "double: 1.5 2 3").want("fee", "away")
 	newNamedTable(t).fold(`{"fee":"a"}`).register(protobufVersion("string fee = 1;"), protobufVersion("string cost = 1;")).fold("\x02\x00\x0a\x01b").
 		backfill().want("cost", "string: a b").
-		register(jsonField("cost", `{"type":"string"}`)).fold(`{"fee":"c","cost":"d"}`).backfill().want("cost", "string: a b d")
+		register(jsonField("cost", `{"type":"string"}`)).fold(`{"fee":"c","cost":"d"}`).backfill().
+		want("cost", "away") // JSON has now had both names
 }

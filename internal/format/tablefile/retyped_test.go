@@ -1,11 +1,11 @@
 package tablefile
 
 import (
-	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestARetypedBranchOfAUnionHasAllItsValuesUnderItsName(t *testing.T) {
@@ -32,7 +32,8 @@ func TestANumberThatBecomesAnEnumGetsItsSymbol(t *testing.T) {
 		register(enum("PAID = 1;")).fold("\x02\x00\x08\x01").backfill().want("status", "string: PAID 2 NEW PAID").
 		register(enum("PAID = 1; SENT = 2;")).backfill().want("status", "string: PAID SENT NEW PAID")
 	newNamedTable(t, enum("PAID = 1;")).fold("\x01\x00\x08\x01").
-		register(number).fold("\x02\x00\x08\x01").backfill().want("status", "string: PAID PAID")
+		register(number).fold("\x02\x00\x08\x01").backfill().want("status", "int: 1 1")
+	newNamedTable(t, protobufVersion("bool status = 1;"), number).fold("\x01\x00\x08\x01", "\x02\x00\x08\x02").want("status", "int: 1 2")
 }
 
 func TestAnAvroAliasReachesRowsOfPlainJSON(t *testing.T) {
@@ -41,37 +42,39 @@ func TestAnAvroAliasReachesRowsOfPlainJSON(t *testing.T) {
 		backfill().fold(`{"price":1.5}`).want("amount", "double: 10.5 5.5 1.5")
 }
 
-func TestTheJSONNameOfAnAliasHasTheRowsOfAvro(t *testing.T) {
+func TestTheJSONNameOfAnAliasIsWithheld(t *testing.T) {
 	x := newNamedTable(t).fold(`{"price":10.5}`).
 		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).fold("\x01" + fiveAndAHalf).backfill()
-	x.files = x.files[1:]
-	knownbug.Shows(t, x.firstRowHas("price", "5.5"))
+	x.want("price", "away").wantReason("price", "renamed amount").want("amount", "double: 10.5 5.5")
 }
 
-func TestAnAvroAliasReachesJSONThatHadBothNames(t *testing.T) {
+func TestAnAvroAliasOfJSONThatHadBothNamesIsWithheld(t *testing.T) {
 	x := newNamedTable(t).fold(`{"price":10.5}`, `{"amount":3.5}`).
 		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).backfill()
-	knownbug.Shows(t, x.firstRowHas("amount", "10.5"))
+	x.want("amount", "away").wantReason("amount", "look for its values in price_double, amount_double").
+		want("price_double", "double: 10.5 null").want("amount_double", "double: null 3.5")
 }
 
-// firstRowHas is the verdict of a known bug.
-func (x *namedTable) firstRowHas(name, want string) error {
-	if got := spellColumn(readRows(x.t, x.files[0].data)[0], x.namedColumn(name)); got != want {
-		return fmt.Errorf("%s is %s, and not %s", name, got, want)
+// wantReason checks what a query is told of a name that is away.
+func (x *namedTable) wantReason(name, want string) *namedTable {
+	x.t.Helper()
+	_, away := x.layout.Shown(x.layout.Naming(progressOf(x.layout, x.files, x.outgrown)))
+	if !slices.ContainsFunc(away, func(a shred.Absence) bool { return a.Name == name && strings.Contains(a.Reason, want) }) {
+		x.t.Errorf("nothing says %q of %s: %+v", want, name, away)
 	}
-	return nil
+	return x
 }
 
 func TestAnAvroDefaultReachesRowsOfPlainJSON(t *testing.T) {
 	x := newNamedTable(t).fold(`{"price":10.5}`).
 		register(avroVersion(`{"name":"price","type":"double"},{"name":"currency","type":"string","default":"EUR"}`)).backfill()
-	knownbug.Shows(t, x.firstRowHas("currency", "EUR"))
+	x.want("currency", "string: EUR")
 }
 
 func TestAProtobufRenameReachesRowsOfAvro(t *testing.T) {
 	x := newNamedTable(t, avroField("fee", `"int"`)).fold("\x01\x02").
 		register(protobufVersion("int32 fee = 1;")).register(protobufVersion("int32 cost = 1;")).backfill()
-	knownbug.Shows(t, x.firstRowHas("cost", "1"))
+	x.want("cost", "int: 1").want("fee", "away")
 }
 
 func TestJSONThatUsesTheNewNameOfARenamedFieldHasAnError(t *testing.T) {
@@ -91,7 +94,7 @@ func TestARetypedBranchFollowsTheRenameOfItsUnion(t *testing.T) {
 	newNamedTable(t, avroField("v", `["string",{"type":"array","items":"int"}]`)).fold("\x01\x02\x02\x02\x00").
 		register(avroField("v", texts)).fold("\x02\x02\x02\x02x\x00").
 		register(avroField("w", texts+`,"aliases":["v"]`)).fold("\x03\x02\x02\x02y\x00").
-		backfill().want("v.array", "list: 1 x y").want("w.array", "list: 1 x y")
+		backfill().want("v", "away").want("w.array", "list: 1 x y")
 }
 
 func TestAProtobufValueWithoutAnIndexIsNotReadAsAnotherMessage(t *testing.T) {
@@ -100,7 +103,6 @@ func TestAProtobufValueWithoutAnIndexIsNotReadAsAnotherMessage(t *testing.T) {
 	}
 	const order, refund = "message Order { int32 fee = 1; }", "message Refund { int32 cents = 1; }"
 	x := newNamedTable(t, file(order), file(refund+order))
-	x.layout.Unframed = []int{2, 1}
-	x.foldAsTheyAre("\x08\x07") // a Refund
-	knownbug.Shows(t, x.firstRowHas("fee", "null!"))
+	const aRefund = "\x08\x07"
+	x.foldAsTheyAre(aRefund).want("fee", "int: null!").unframed(shred.ValueSchema{ID: 2}).backfill().want("fee", "int: null!")
 }

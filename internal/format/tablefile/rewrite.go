@@ -27,8 +27,6 @@ type RewriteOptions struct {
 	// Refill says that some rows may be older than the layout's last shred.Refill,
 	// so that they can gain though they have no leftovers.
 	Refill bool
-	// Replace says that they may be older than one that Replaces, so that their cells may be wrong.
-	Replace bool
 	// KeepCells shreds no row again. With the input's own layout, the rows then cost no more than they did.
 	KeepCells bool
 	// Survey, if set, hears of the members for which the layout has no column.
@@ -43,21 +41,19 @@ const PauseWork = 1 << 20
 // A Rewriter writes one file again, under a layout that has grown since. Events,
 // offsets, commit times and holes stay as they are, but for Start and Drop.
 //
-// Invariant: but for Replace and the digits of an enum's number, no value in a typed column leaves it or changes. A row is shredded again only
-// if it can gain, and keeps its old cells unless that fills more and disturbs none.
-// Shredding every row as if it were new would be simpler, but a field that a later
-// schema drops or retypes would then turn null in rows that queries have seen.
+// Invariant: a row that may be behind the layout gets the cells that a new row with its bytes would get.
+// Only one whose plan is lost keeps those that it has, since nothing could make them again.
 type Rewriter struct {
 	RewriteOptions
 	writer   *Writer
 	layout   Layout
 	before   []column.Position // where the row begins in each leaf
+	orphans  []*column.Node    // see shred.Layout.Orphans
 	gained   int64
 	pausedAt int64 // the work that was done by then
 
 	// The input's open page group, and its row that is being added.
 	old      *batch
-	planned  []int             // the schemas that its values without an id may have followed
 	sources  []source          // for each leaf of the output
 	from, to []column.Position // for each leaf of the input
 	inLists  []int             // for each new leaf in an old list, a leaf of the input that is beside it
@@ -86,10 +82,13 @@ func NewRewriter(layout Layout, options RewriteOptions) (*Rewriter, error) {
 	}
 	r.writer = &Writer{file: f, shredder: shredder, rewriter: r, summed: make([]int, len(f.vectors))}
 	r.writer.Survey(options.Survey)
+	for _, id := range layout.Orphans() {
+		r.orphans = append(r.orphans, f.tree.Node(id))
+	}
 	return r, nil
 }
 
-// Gained returns how many rows so far show more in columns than they did.
+// Gained returns how many rows so far show anything else than they did.
 func (r *Rewriter) Gained() int64 { return r.gained }
 
 // Needs reports whether any of a page group's rows are kept.
@@ -182,11 +181,10 @@ func (r *Rewriter) open(b *batch) error {
 	if err := b.checkFits(tree, r.layout.Enums); err != nil {
 		return err
 	}
-	if r.Replace && slices.ContainsFunc(b.tree.Root.Children, func(n *column.Node) bool { return parquetName(n) != n.Name }) {
+	if r.Refill && slices.ContainsFunc(b.tree.Root.Children, func(n *column.Node) bool { return parquetName(n) != n.Name }) {
 		r.gained++ // the input may have the name that an engine refuses
 	}
 	r.old = b
-	r.planned = r.layout.BinaryVersions(column.LastID(b.tree.Root.Column.Children))
 	r.from = make([]column.Position, len(b.vectors))
 	r.to = make([]column.Position, len(b.vectors))
 	r.sources, r.inLists = r.sources[:0], r.inLists[:0]
@@ -268,80 +266,57 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte, commitMillis int64) sh
 		r.before[i] = column.Position{Entry: len(vectors[i].Def), Value: vectors[i].Values()}
 	}
 	shredder := r.writer.shredder
-	versions := r.versionsOf(old, value, schemaHeader)
-	shredAmong := shredder.ShredAmong
-	read := func() shred.Row {
-		row := shredAmong(value, schemaHeader, versions)
-		if staysWhole {
-			row.Shape = nil
+	shredder.Lenient = true
+	row := shredder.ShredNamed(value, schemaHeader)
+	if row.Unfit == nil && old.Unfit != nil { // it must not lose the error of a missing member by that
+		r.undo(row)
+		shredder.Lenient = false
+		row = shredder.ShredNamed(value, schemaHeader)
+	}
+	if staysWhole {
+		row.Shape = nil
+	}
+	filled, changed := r.compareCells()
+	isUnread := (row.Unplanned || row.OverBound) && r.hadCells(r.writer.file.tree.Root.Children)
+	if !isUnread && !r.hadCells(r.orphans) {
+		if changed || !bytes.Equal(old.Extra, row.Extra) || !bytes.Equal(old.Unfit, row.Unfit) || (old.Shape == nil) != (row.Shape == nil) {
+			r.gained++
 		}
 		return row
 	}
-	row := read()
-	filled, lost := r.compareCells(row)
-	// A borrowed cell that this reading has no place for was not wrong, so it stays.
-	if r.Replace && (row.Planned || value == nil) && !(lost && row.Unplaced) {
-		return r.replace(old, row, filled || lost)
-	}
-	if lost { // perhaps only an empty list that the release of format level 2 gave it
-		r.undo(row)
-		shredder.EmptyBorrowedLists = true
-		row = read()
-		shredder.EmptyBorrowedLists = false
-		filled, lost = r.compareCells(row)
-	}
-	if lost && (!hasLeftovers || string(old.Unfit) == notCaughtUp) {
-		r.undo(row)
-		shredAmong = shredder.ShredAsNew
-		row = read()
-		filled, lost = r.compareCells(row)
-	}
-	if lost {
-		r.undo(row)
-		shredAmong = shredder.ShredKeepingZeros
-		row = read()
-		filled, lost = r.compareCells(row)
-	}
-	better := filled || showsMore(row, old)
-	if !hasLeftovers { // its columns had everything, so it must stay typed
-		better = filled && row.Shape != nil
-	}
-	better = better || row.Lacks && old.Unfit == nil || row.Approximate && row.Unfit == nil && admitsMore(row, old)
-	if !lost && better {
-		r.gained++
-		return row
-	}
+
 	r.undo(row)
-	// No plan has all the types of this row. If its shape may hide a field, only
-	// _kafka_value can show that.
-	if lost && r.Hidden && old.Shape != nil && old.Extra == nil {
-		old.Shape = nil
+	// The columns that it would have filled get their fields' names all the same.
+	if (filled || isUnread) && old.Unfit == nil {
+		old.Shape, old.Unfit = nil, []byte(notCaughtUp)
 		r.gained++
 	}
-	// The columns that it would have filled get their fields' names all the same.
-	unread := row.Unfit != nil && (!row.Planned || row.OverBound)
-	if (filled || row.Lacks || unread) && old.Unfit == nil {
-		old.Shape, old.Unfit = nil, []byte(notCaughtUp)
+	// If its shape may hide a field, only _kafka_value can show that.
+	if r.Hidden && old.Shape != nil && old.Extra == nil {
+		old.Shape = nil
 		r.gained++
 	}
 	old.Entries = r.keepCells()
 	return old
 }
 
+// hadCells reports whether the row had anything of its value in some columns.
+func (r *Rewriter) hadCells(columns []*column.Node) bool {
+	for _, n := range columns {
+		if n.ID < column.FirstTypedID || n.Name == shred.KeyColumn {
+			continue
+		}
+		for leaf := n.Lo; leaf < n.Hi; leaf++ {
+			if r.oldValues(leaf) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // notCaughtUp is the error of a row that keeps its cells, and lacks others by that.
 const notCaughtUp = "the row does not fit the table's newer columns"
-
-// replace returns the row that was just shredded, whose cells have changed or not.
-func (r *Rewriter) replace(old, row shred.Row, changed bool) shred.Row {
-	// Old rows are shredded leniently, and must not lose the error of a missing member by that.
-	if !changed && old.Unfit != nil && row.Unfit == nil {
-		row.Shape, row.Unfit = nil, old.Unfit
-	}
-	if changed || !bytes.Equal(old.Extra, row.Extra) || !bytes.Equal(old.Unfit, row.Unfit) || (old.Shape == nil) != (row.Shape == nil) {
-		r.gained++
-	}
-	return row
-}
 
 // undo takes back the cells of the row that was just shredded. Its work is spent all the same.
 func (r *Rewriter) undo(row shred.Row) {
@@ -353,20 +328,18 @@ func (r *Rewriter) undo(row shred.Row) {
 }
 
 // compareCells reports whether the row that was just shredded shows more than
-// it did in any typed leaf, and whether anything that it showed is gone.
-func (r *Rewriter) compareCells(row shred.Row) (filled, lost bool) {
+// it did in any typed leaf, and whether it shows anything else at all.
+func (r *Rewriter) compareCells() (filled, changed bool) {
 	vectors := r.writer.file.vectors
 	for i := ownLeaves; i < len(vectors); i++ {
 		if vectors[i].Leaf.ID == column.ExtraID {
 			continue
 		}
 		now, was := r.presence(i)
-		kept := r.oldValues(i) == 0 || r.keepsValues(i)
-		named := !kept && row.NamedLater && r.namesDigits(i)
-		filled = filled || now > was || named
-		lost = lost || now < was || !kept && !named
+		filled = filled || now > was
+		changed = changed || now != was || !r.hasSameCells(i)
 	}
-	return filled, lost
+	return filled, changed
 }
 
 // presence sums the row's definition levels in a leaf: those that it has now, and those that keepCells
@@ -388,51 +361,29 @@ func (r *Rewriter) presence(leaf int) (now, was int) {
 	return now, was
 }
 
-// keepsValues reports whether a leaf's old values are among the row's new ones, in order.
-// Counting them is not enough: an older release let two plans spell one column differently.
-func (r *Rewriter) keepsValues(leaf int) bool {
-	source := r.sources[leaf].leaf
-	was, now := &r.old.vectors[source], &r.writer.file.vectors[leaf]
-	next, end := r.from[source].Value, r.to[source].Value
-	for i := r.before[leaf].Value; i < now.Values() && next < end; i++ {
-		if now.Leaf.HoldsBytes && bytes.Equal(now.At(i), was.At(next)) || !now.Leaf.HoldsBytes && now.Numbers[i] == was.Numbers[next] {
-			next++
-		}
-	}
-	return next == end
-}
-
-// namesDigits reports whether a leaf's new values are its old ones, but for symbols in the place of numbers.
-func (r *Rewriter) namesDigits(leaf int) bool {
-	source := r.sources[leaf].leaf
-	was, now := &r.old.vectors[source], &r.writer.file.vectors[leaf]
-	if !now.Leaf.HoldsBytes || now.Values()-r.before[leaf].Value != r.oldValues(leaf) {
+// hasSameCells reports whether the row has the values in a leaf that it had, in the same places.
+func (r *Rewriter) hasSameCells(leaf int) bool {
+	now, start := &r.writer.file.vectors[leaf], r.before[leaf]
+	if now.Values()-start.Value != r.oldValues(leaf) {
 		return false
 	}
-	isNumber := func(cell []byte) bool { return len(cell) > 0 && len(bytes.Trim(cell, "-0123456789")) == 0 }
-	for i := range r.oldValues(leaf) {
-		old, cell := was.At(r.from[source].Value+i), now.At(r.before[leaf].Value+i)
-		if !bytes.Equal(old, cell) && (!isNumber(old) || isNumber(cell)) {
+	source := r.sources[leaf]
+	if source.parent != nil {
+		return true
+	}
+	was, from, to := &r.old.vectors[source.leaf], r.from[source.leaf], r.to[source.leaf]
+	if !bytes.Equal(now.Def[start.Entry:], was.Def[from.Entry:to.Entry]) {
+		return false
+	}
+	if !now.Leaf.HoldsBytes {
+		return slices.Equal(now.Numbers[start.Value:], was.Numbers[from.Value:to.Value])
+	}
+	for i := range to.Value - from.Value {
+		if !bytes.Equal(now.At(start.Value+i), was.At(from.Value+i)) {
 			return false
 		}
 	}
 	return true
-}
-
-// admitsMore reports whether a row tells of an inexact cell that old does not.
-func admitsMore(row, old shred.Row) bool {
-	return old.Unfit == nil && (len(row.Extra) > len(old.Extra) || row.Shape == nil && old.Shape != nil)
-}
-
-// showsMore reports whether a row is better than old, though it has the same typed values.
-func showsMore(row, old shred.Row) bool {
-	revealed := old.Extra == nil && row.Extra != nil
-	// A null, or an empty list or object, has found its column.
-	shrunk := row.Shape != nil && len(row.Extra) < len(old.Extra)
-	typed := row.Shape != nil && old.Shape == nil && old.Unfit == nil
-	// It is a tombstone, or names a schema that has turned out to be another topic's.
-	explained := row.Unfit != nil && old.Shape == nil && old.Unfit == nil
-	return revealed || shrunk || typed || explained
 }
 
 // keepCells copies the row's typed cells and its extra, and returns how many entries they are.

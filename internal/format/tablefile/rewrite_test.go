@@ -108,6 +108,7 @@ func TestWhatOldRowsGain(t *testing.T) {
 		}
 		for _, hidden := range []bool{true, false} {
 			old, next := layoutOf(t, c.schemas[:c.known]...), withExtra(layoutOf(t, c.schemas...))
+			next.Related = len(next.Plans) // or no row would borrow
 			if !hidden {
 				old = withExtra(old)
 			}
@@ -127,7 +128,7 @@ func TestWhatOldRowsGain(t *testing.T) {
 	}
 }
 
-func TestAHiddenFieldThatNoPlanCanFreeMakesItsRowWhole(t *testing.T) {
+func TestAHiddenFieldIsRevealedThoughAnotherCellOfItsRowChanges(t *testing.T) {
 	// The first release bound a string and then JSON text to one column.
 	const mixed = `{"version":2,"typed":[{"id":%[1]d,"name":"a","kind":"string"}],"plain_json":%[2]d,"plans":[
 		{"schema_id":1,"type":"JSON","root":{"kind":"struct","fields":[{"name":"a","column":%[1]d,"kind":"string"}]}},
@@ -140,7 +141,7 @@ func TestAHiddenFieldThatNoPlanCanFreeMakesItsRowWhole(t *testing.T) {
 	data, _ := write(t, old, events, 1)
 	data, _, _ = rewrite(t, withExtra(next), data, RewriteOptions{Hidden: true})
 	wantEvents(t, data, nil, events)
-	if row := readRows(t, data)[0]; !row.whole || len(row.cells) != 1 || row.cells[0].value != "Oslo" {
+	if row := readRows(t, data)[0]; row.extra != `{"b":2}` || len(row.cells) != 1 || row.cells[0].value != `"Oslo"` {
 		t.Errorf("got %+v", row)
 	}
 }

@@ -48,9 +48,9 @@ func TestAnInferredColumnIsFilledAfterARepairThoughInferenceHasEnded(t *testing.
 		newNamedTable(t).fold(event(2)).register(schema).loseLayout(Layout{}).register().fold(event(3)).backfill().
 			want("b", "double: 2 3").want("at.x", "double: 2 3").want("tags", "list: t2 t3")
 
-		texts := slices.Repeat([]string{`{"zip":"N"}`}, 10)
-		newNamedTable(t).fold(`{"zip":1}`).fold(texts...).backfill().register(schema).loseLayout(Layout{}).register().
-			fold(`{"zip":2}`, `{"zip":"M"}`).backfill().want("zip", "string: 1"+strings.Repeat(" N", 10)+" 2 M")
+		texts := slices.Repeat([]string{`{"id":"N"}`}, 10)
+		newNamedTable(t).fold(`{"id":1}`).fold(texts...).backfill().register(schema).loseLayout(Layout{}).register().
+			fold(`{"id":2}`, `{"id":"M"}`).backfill().want("id", "string: 1"+strings.Repeat(" N", 10)+" 2 M")
 	}
 }
 
@@ -62,44 +62,36 @@ func TestAJSONMemberThatOnlyAvroDeclaresGivesItsRowAnError(t *testing.T) {
 }
 
 func TestAMemberWhoseColumnHasAMadeUpNameWaitsForItsOlderRows(t *testing.T) {
-	newNamedTable(t).fold(`{"zip":1,"zip_string":[]}`).fold(slices.Repeat([]string{`{"zip":"N"}`}, 10)...).backfill().
-		fold(`{"zip_string":["a"]}`).want("zip_string", "away")
+	newNamedTable(t).fold(`{"id":1,"id_string":[]}`).fold(slices.Repeat([]string{`{"id":"N"}`}, 10)...).backfill().
+		fold(`{"id_string":["a"]}`).want("id_string", "away")
 }
 
-func TestAnIntegerThatTheColumnOfItsNameRoundsIsExactInExtra(t *testing.T) {
+func TestAnIDThatADoubleWouldRoundMovesToText(t *testing.T) {
 	const id, number = "1152921504606846977", `{"type":"number"}`
 	for _, c := range []struct {
 		x                            *namedTable
 		large, small, schema, latest string
-		extra                        string
+		want                         string
 	}{
-		{newNamedTable(t), id, "7", number, "1.5", id},
-		{newNamedTable(t, jsonField("id", `{"type":"integer"}`)), id, "7", number, "1.5", id},
-		{newNamedTable(t), "[7," + id + "]", "[7]", `{"type":"array","items":` + number + `}`, "[1.5]", "[null," + id + "]"},
+		{newNamedTable(t), id, "7", number, "1.5", "string: " + id + " 7 1.5"},
+		{newNamedTable(t, jsonField("id", `{"type":"integer"}`)), id, "7", number, "1.5", "string: " + id + " 7 1.5"},
+		{newNamedTable(t), "[7," + id + "]", "[7]", `{"type":"array","items":` + number + `}`, "[1.5]", "list: 7," + id + " 7 1.5"},
 	} {
-		x := c.x.fold(`{"id":`+c.large+`}`, `{"id":`+c.small+`}`).register(jsonField("id", c.schema)).fold(`{"id":` + c.latest + `}`)
-		x.layout = x.layout.Outgrow(x.survey(x.events))
-		x.register().backfill()
-		var extras []string
-		for _, row := range readRows(t, x.files[0].data) {
-			extras = append(extras, fmt.Sprintf("%s %v", row.extra, row.unfit))
-		}
-		if got, want := strings.Join(extras, ","), `{"id":`+c.extra+`} false, false`; got != want {
-			t.Errorf("the extras and errors are %s; want %s", got, want)
-		}
+		c.x.fold(`{"id":`+c.large+`}`, `{"id":`+c.small+`}`).register(jsonField("id", c.schema)).fold(`{"id":`+c.latest+`}`).
+			backfill().want("id", c.want)
 	}
 }
 
 func TestAFieldThatLooksLikeAnothersSecondColumnStaysItselfOnceTheLayoutIsLost(t *testing.T) {
 	for _, hasBackup := range []bool{true, false} {
-		x := newNamedTable(t).fold(`{"zip":1}`)
+		x := newNamedTable(t).fold(`{"id":1}`)
 		var backup Layout
 		if hasBackup {
 			backup = x.layout
 		}
-		texts := slices.Repeat([]string{`{"zip":"N"}`}, 10)
-		x.fold(`{"zip":2,"zip_string":"other"}`).loseLayout(backup).register().fold(texts...).inferAgain(2).backfill().
-			want("zip", "string: 1 2"+strings.Repeat(" N", 10)).want("zip_string", "string: null other"+strings.Repeat(" null", 10))
+		texts := slices.Repeat([]string{`{"id":"N"}`}, 10)
+		x.fold(`{"id":2,"id_string":"other"}`).loseLayout(backup).register().fold(texts...).inferAgain(2).backfill().
+			want("id", "string: 1 2"+strings.Repeat(" N", 10)).want("id_string", "string: null other"+strings.Repeat(" null", 10))
 	}
 }
 

@@ -2,7 +2,6 @@ package tablefile
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -19,15 +18,13 @@ func (x *namedTable) namedColumn(name string) int {
 	return 0
 }
 
-func TestAStrayValueIsNotNullInTheColumnOfItsName(t *testing.T) {
-	x := newNamedTable(t).fold(`{"id":17}`).fold(`{"id":"A-18"}`).backfill()
-	var verdict error
-	if id := x.namedColumn("id"); id != 0 {
-		if got := spellColumn(readRows(t, x.files[1].data)[0], id); strings.HasPrefix(got, "null") {
-			verdict = errors.New("the id A-18 is null")
-		}
-	}
-	knownbug.Shows(t, verdict)
+func TestAStrayIDIsNotNullInTheColumnOfItsName(t *testing.T) {
+	newNamedTable(t).fold(`{"id":17}`).fold(`{"id":"A-18"}`).want("id", "away").backfill().want("id", "string: 17 A-18")
+	newNamedTable(t).fold(`{"order_id":17}`, `{"order_id":18}`, `{"order_id":"A"}`).want("order_id", "string: 17 18 A")
+	newNamedTable(t).fold(`{"at":{"ids":[1]}}`).fold(`{"at":{"ids":[2,1.5]}}`).backfill().want("at.ids", "list: 1 2,1.5")
+
+	// A type that a schema declares is no guess.
+	newNamedTable(t).fold(`{"id":17}`).register(jsonField("id", `{"type":"integer"}`)).fold(`{"id":"A"}`).backfill().want("id", "long: 17 null!")
 }
 
 func TestAFieldsNameReturnsWhateverTypesItHasHad(t *testing.T) {
@@ -49,13 +46,13 @@ func TestAFieldsNameReturnsWhateverTypesItHasHad(t *testing.T) {
 func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
 	x := newNamedTable(t, jsonField("id", `{"type":"integer"}`)).fold(`{"id":1152921504606846977}`, `{"id":1152921504606846978}`).
 		register(jsonField("id", `{"type":"number"}`)).fold(`{"id":1.5}`).backfill()
-	id, rows := x.namedColumn("id"), readRows(t, x.files[0].data)
-	if id == 0 {
-		t.Fatal("no column has the name after the backfill")
-	}
-	var verdict error
-	if first := spellColumn(rows[0], id); first == spellColumn(rows[1], id) {
-		verdict = errors.New("two ids are both " + first)
-	}
-	knownbug.Shows(t, verdict)
+	x.want("id", "string: 1152921504606846977 1152921504606846978 1.5")
+
+	// Any other field is no text. A valid value takes its name away, and a stray one is an error of its row.
+	const large = `{"n":1152921504606846977}`
+	newNamedTable(t, jsonField("n", `{"type":"number"}`)).fold(`{"n":1.5}`).fold(large).backfill().
+		want("n", "away").wantReason("n", "look for its values in n_string").want("n_string", "string: 1.5 1152921504606846977")
+	newNamedTable(t).fold(`{"n":1.5}`).fold(large).backfill().want("n", "double: 1.5 null!")
+	newNamedTable(t).fold(`{"n":1.5}`).register(avroField("n", `"long"`)).fold("\x01\x06", "\x01\x82\x80\x80\x80\x80\x80\x80\x80\x20").
+		backfill().want("n", "away").want("n_string", "string: 1.5 3 1152921504606846977")
 }

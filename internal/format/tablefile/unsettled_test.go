@@ -1,10 +1,9 @@
 package tablefile
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 func TestARowStillGainsThoughOnlySomeElementsHaveAFieldWhoseZeroHasChanged(t *testing.T) {
@@ -15,33 +14,27 @@ func TestARowStillGainsThoughOnlySomeElementsHaveAFieldWhoseZeroHasChanged(t *te
 	x := newNamedTable(t, protobufVersion("int32 fee = 1;"+items(""))).fold("\x01\x00\x08\x01" + "\x12\x02\x08\x01" + "\x12\x04\x08\x02\x10\x07")
 	x.register(protobufVersion("int32 fee = 1;"+items("int32 tip = 2;"))).backfill().want("items", "list: 1,0,2,7")
 	x.register(protobufVersion("int32 cost = 1;" + items("optional int32 tip = 2;"))).backfill()
-	var verdict error
-	if got := spellColumn(readRows(t, x.files[0].data)[0], x.namedColumn("cost")); got != "1" {
-		verdict = fmt.Errorf("cost is %s", got)
-	}
-	knownbug.Shows(t, verdict)
+	x.want("cost", "int: 1").want("items", "list: 1,2,7")
 }
 
 func TestAValueWithoutAnIDIsNotMisreadOnceItsWritersVersionIsDeleted(t *testing.T) {
-	x := newNamedTable(t, avroField("fee", `"int"`), avroField("tip", `"int"`))
-	x.layout.Unframed = []int{1}
-	x.foldAsTheyAre("\x0e") // a tip
-	var verdict error
-	if got := spellColumn(readRows(t, x.files[0].data)[0], x.namedColumn("fee")); got == "7" {
-		verdict = fmt.Errorf("a tip passes for a fee of %s", got)
-	}
-	knownbug.Shows(t, verdict)
+	newNamedTable(t, avroField("fee", `"int"`), avroField("tip", `"int"`)).foldAsTheyAre("\x0e").
+		want("fee", "int: null!").want("tip", "int: null!").
+		unframed(shred.ValueSchema{ID: 2}).want("tip", "away").
+		backfill().want("fee", "int: null").want("tip", "int: 7").
+		unframed().backfill().want("tip", "int: null!")
 }
 
 func TestAValueWithoutAnIDKeepsTheDefaultOfAFieldThatCameAndWent(t *testing.T) {
-	const fee = `{"name":"fee","type":"int"}`
-	x := newNamedTable(t, avroVersion(fee))
-	x.layout.Unframed = []int{1}
-	x.foldAsTheyAre("\x0e").register(avroVersion(fee+`,{"name":"tip","type":"int","default":3}`), avroVersion(fee))
-	x.layout.Unframed = []int{3, 2, 1}
-	var verdict error
-	if got := spellColumn(readRows(t, x.backfill().files[0].data)[0], x.namedColumn("tip")); got != "3" {
-		verdict = fmt.Errorf("tip is %s", got)
-	}
-	knownbug.Shows(t, verdict)
+	versions := avroInts("fee", "fee tip=3", "fee")
+	newNamedTable(t, versions[0]).unframed(shred.ValueSchema{ID: 1}).foldAsTheyAre("\x0e").
+		register(versions[1:]...).backfill().want("tip", "int: 3")
+}
+
+func TestAValueWithoutAnIDKeepsToTheSchemaOfItsTime(t *testing.T) {
+	versions := avroInts("a b", "b a", "b a c=9")
+	x := newNamedTable(t, versions[0]).unframed(shred.ValueSchema{ID: 1}).foldAsTheyAre("\x02\x04")
+	x.nowMs++
+	x.register(versions[1:]...).unframed(shred.ValueSchema{ID: 1}, shred.ValueSchema{ID: 2, SinceMs: x.nowMs}).foldAsTheyAre("\x02\x04").
+		backfill().want("a", "int: 1 2").want("c", "int: 9 9")
 }

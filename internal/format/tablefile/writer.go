@@ -102,7 +102,7 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	addNullable(&v[keyLeaf], 0, r.Key)
 	w.addHeaders(r.Headers)
 	w.setKey(r)
-	w.shredder.Event = shred.EventID{CommitMs: commitMillis, Partition: partition, Offset: int64(offset)}
+	w.shredder.CommitMs = commitMillis
 	w.addValue(r.Value, SchemaHeader(r.Headers), commitMillis)
 
 	w.file.addRun(run)
@@ -207,6 +207,7 @@ func (w *Writer) addValue(value, schemaHeader []byte, commitMillis int64) {
 	case w.rewriter != nil:
 		row = w.rewriter.shredAgain(value, schemaHeader, commitMillis)
 	case w.earlier != nil && commitMillis < w.filledUntil:
+		w.earlier.CommitMs = commitMillis
 		row = w.earlier.ShredNamed(value, schemaHeader)
 		row.Shape = nil // the value is kept whole too, as the setting asks
 	default:

@@ -17,9 +17,11 @@ func inShop(t *testing.T, name string, test func(x *shop)) {
 	t.Run(name, func(t *testing.T) { play(t, 1, func(s *scene) { test(s.shop()) }) })
 }
 
-func (x *shop) setColumns(to string) {
+func (x *shop) setColumns(to string) { x.set(topic.TableColumns, to) }
+
+func (x *shop) set(name, to string) {
 	x.must(x.topics.Configure(x.t.Context(), x.orders.ID, func(c topic.Config) error {
-		c[topic.TableColumns] = to
+		c[name] = to
 		return nil
 	}))
 	x.load("live")
@@ -122,12 +124,17 @@ func TestRowsWithoutASchemaIDCatchUpOnceTheirVersionIsFarBack(t *testing.T) {
 		fields := []string{avroField("price", `"long"`)}
 		x.add(shred.Avro, avroRecord("R", fields...))
 		x.fold("\x0a")
+		x.set(topic.TableValueSchemaID, "1")
+		x.want("price", column.Long, 3)
 		for _, name := range []string{"a", "b", "c"} {
 			fields = append(fields, nullable(name))
 			x.add(shred.Avro, avroRecord("R", fields...))
 		}
 		fields[0] = avroField("price", `"double"`)
 		x.add(shred.Avro, avroRecord("R", fields...))
+		since := time.Now().Add(time.Second).Truncate(time.Second)
+		x.set(topic.TableValueSchemaID, "1,5@"+since.Format(time.RFC3339))
+		time.Sleep(time.Until(since))
 		x.sendThrice(fiveAndAHalf + "\x00\x00\x00")
 		x.want("price", column.Double, 6)
 	})
@@ -168,7 +175,7 @@ func TestAValueThatALaterSchemaAllowsOutgrowsAGuessedType(t *testing.T) {
 		first, declared, later, column string
 		guessed, wanted                column.Kind
 	}{
-		"a wide integer": {"12", `{"type":"integer"}`, "9007199254740993", "n", column.Double, column.String},
+		"a wide integer": {"12", `{"type":"integer"}`, "9007199254740993", "n", column.Double, column.Long},
 		"a fraction":     {"1700000000000", `{"type":"number"}`, "1700000000000.25", "n", column.Long, column.Double},
 		"in a list":      {"[1700000000000]", `{"type":"array","items":{"type":"number"}}`, "[0.5]", "n.element", column.Long, column.Double},
 		"any type":       {"true", `{}`, `{"a":1}`, "n", column.Boolean, column.String},

@@ -76,7 +76,7 @@ func TestANewTableHasEveryNumberInTheColumnOfItsFieldsName(t *testing.T) {
 		},
 		"JSON": {
 			[]Draft{jsonPrice(`{"type":"integer"}`), jsonPrice(`{"type":"number"}`)}, "price:double price_long:long",
-			map[string]string{"\x01" + `{"price":7}`: "price price_long", "\x01" + `{"price":9007199254740993}`: "price price_long", "\x02" + `{"price":5.5}`: "price"},
+			map[string]string{"\x01" + `{"price":7}`: "price price_long", "\x01" + `{"price":9007199254740993}`: "price_long", "\x02" + `{"price":5.5}`: "price"},
 		},
 		"JSON, in a list": {
 			[]Draft{jsonPrice(`{"type":"array","items":{"type":"integer"}}`), jsonPrice(`{"type":"array","items":{"type":"number"}}`)},

@@ -92,7 +92,7 @@ func TestAProtobufNumberThatWasDroppedUnderAnotherSubjectIsAnotherField(t *testi
 	wantColumnsAfter(t, "id retries",
 		"topic, under Order, register retries, register without, register cents, fold cents",
 		"topic, under Order, register retries, fold retries, register without, DELETE without, register cents, fold cents")
-	wantColumnsAfter(t, "id retries cents", "topic, under Order, register retries, elsewhere without, register cents, fold retries, fold cents")
+	wantColumnsAfter(t, "id retries_int cents", "topic, under Order, register retries, elsewhere without, register cents, fold retries, fold cents")
 }
 
 // No value has named the message under the version that dropped retries.
@@ -127,7 +127,7 @@ func TestAProtobufNumberStaysDroppedThoughTheVersionThatReusedItIsDeletedToo(t *
 }
 
 func TestADeletedVersionHidesNoRenameThatItWasNotBetween(t *testing.T) {
-	wantColumnsAfter(t, "id retries cents",
+	wantColumnsAfter(t, "id retries_int cents",
 		"register retries, register noted, register cents, DELETE noted, topic, fold retries, fold cents",
 		"register without, register retries, register cents, DELETE without, topic, fold retries, fold cents",
 		"register retries, register cents, register without, DELETE without, topic, fold retries, fold cents",

@@ -64,17 +64,28 @@ func TestABinaryValueThatNamesNoSchemaOfTheRegistryHasNoError(t *testing.T) {
 	}
 }
 
-func TestValuesWithoutAnIDFollowTheLiveVersions(t *testing.T) {
+func TestNoVersionIsTriedOnAValueWithoutAnID(t *testing.T) {
 	r := registryWithOrders()
 	must(r.Register(ctx, "orders-value", record("a")))
-	mistake := must(r.Register(ctx, "orders-value", record("b?")))
 	layout, filled := foldOrders(r, shred.Layout{Extra: true}, []byte{2})
-	if _, unfit := shredOrder(r, layout, []byte{2}); len(filled) > 0 || !strings.Contains(unfit, "schemas 1 and 2 read it differently") {
+	if _, unfit := shredOrder(r, layout, []byte{2}); len(filled) > 0 || !strings.Contains(unfit, topic.TableValueSchemaID) {
 		t.Errorf("the value fills %v, and has the error %q", filled, unfit)
 	}
+}
+
+func TestDeletingTheVersionThatRenamedAFieldReturnsItsName(t *testing.T) {
+	r := registryWithOrders()
+	must(r.Register(ctx, "orders-value", renamed(1)))
+	mistake := must(r.Register(ctx, "orders-value", renamed(2)))
+	value := []byte{0, 0, 0, 0, byte(mistake.ID), 14}
+	layout, filled := foldOrders(r, shred.Layout{Extra: true}, value)
+	if got := strings.Join(filled, " "); got != "n1_int n2" {
+		t.Errorf("the value fills %s", got)
+	}
 	must(r.DeleteVersion(ctx, "orders-value", mistake.Version, false))
-	if _, filled = foldOrders(r, layout, []byte{2}); !slices.Contains(filled, "a") {
-		t.Errorf("once the mistake is deleted, the value fills %v", filled)
+	_, filled = foldOrders(r, layout, value)
+	if got := strings.Join(filled, " "); got != "n1 n2_int" {
+		t.Errorf("once the mistake is deleted, the value fills %s", got)
 	}
 }
 

@@ -198,11 +198,12 @@ func TestANameThatThereIsNoRoomToFillIsOnNoColumn(t *testing.T) {
 			layout, filled = foldOrders(r, layout, []byte{0, 0, 0, 0, byte(id), 14})
 			shown, away := layout.Shown(shred.Naming{})
 			for _, c := range shown {
-				if !strings.HasSuffix(c.Name, "_incomplete") && !slices.Contains(filled, c.Name) {
+				if !strings.Contains(c.Name, "_") && !slices.Contains(filled, c.Name) {
 					t.Fatalf("with %d names, %s is null in a row of version %d", i, c.Name, id)
 				}
 			}
-			if (len(away) > 0) != (i == 200) {
+			// All but the newest have been renamed.
+			if isAway := len(away) == i; len(away) < i-1 || isAway != (i == 200) {
 				t.Errorf("with %d names, %d are away", i, len(away))
 			}
 		}

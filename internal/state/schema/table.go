@@ -55,13 +55,12 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	layout.Foreign = r.foreign(s, topicName, old, sighted)
 	layout.ForeignKeys = foreignKeys
 	layout.Aliases = s.aliases(layout, sighted)
-	layout.Unframed = s.unframed(topicName+valueSuffix, layout)
 	layout = r.withKeys(s, topicName, owner, layout, old.Version+1)
 	layout = layout.WithMisprints(s.misprints(layout, topicName+valueSuffix), old.Version+1)
 	isNewKey := func(k shred.KeySchema) bool { return layout.KnowsKey(k.ID) && !old.KnowsKey(k.ID) }
 	hasGrown := len(layout.Aliases) > len(old.Aliases) || slices.ContainsFunc(layout.Keys, isNewKey) || len(layout.Misprints) > len(old.Misprints)
 	hasOtherForeign := !slices.Equal(layout.Foreign, old.Foreign) || len(foreignKeys) > len(old.ForeignKeys)
-	if hasGrown || hasOtherForeign || !slices.Equal(layout.Unframed, old.Unframed) {
+	if hasGrown || hasOtherForeign {
 		layout.Version = max(layout.Version, old.Version+1)
 	}
 	return layout, nil
@@ -70,17 +69,13 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 // Has reports whether an id or a GUID is that of a schema. Call Sync first.
 func (r *Registry) Has(name shred.SchemaName) bool { return r.Current().named(name) != nil }
 
-// unframed returns the versions of a subject that a binary value without a schema id is tried under.
-func (s *Set) unframed(subject string, l shred.Layout) (ids []int) {
-	for _, v := range slices.Backward(s.Subject(subject).Upto(Live)) {
-		if len(ids) < shred.MaxUnframed && s.byID[v.ID].Type != shred.JSON && l.Knows(int(v.ID)) {
-			ids = append(ids, int(v.ID))
-		}
+// newest returns the id of a subject's newest version, or 0.
+func (s *Set) newest(subject string) int {
+	versions := s.Subject(subject).Upto(Live)
+	if len(versions) == 0 {
+		return 0
 	}
-	if ids == nil {
-		return l.Unframed // deleting a subject changes nothing in the table
-	}
-	return ids
+	return int(versions[len(versions)-1].ID)
 }
 
 // withKeys returns l with the schemas of the topic's keys that it lacks and has room for, the newest first.
@@ -169,6 +164,7 @@ func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old sh
 	}
 	schemas = append(schemas, s.otherPlanned(old, schemas)...)
 	layout, err := grow(old, schemas, refuse)
+	layout = layout.WithNewest(s.newest(topicName + valueSuffix))
 	if err != nil || !layout.Unrelated() {
 		return layout, err
 	}

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // markHistory moves iceberg.History on, if the commit that follows prev gives names to columns which older files may lack.
@@ -13,7 +12,7 @@ func (d *draft) markHistory(prev State) {
 	snapshots, history := d.metadata.Snapshots, &d.metadata.Properties.History
 	settled := min(prev.LayoutVersion(), prev.Backfill.SettledVersion())
 	// An earlier release has marked nothing, and has not said which of its snapshots were backfills.
-	upgraded := prev.Edition < shred.Edition && len(d.metadata.Schemas) > 1
+	upgraded := prev.Edition < markingEdition && len(d.metadata.Schemas) > 1
 	if d.schema.Filled <= settled && (!upgraded || d.schema.Filled == 0) {
 		return
 	}
@@ -42,3 +41,6 @@ func (d *draft) forgetHistory() {
 		}
 	}
 }
+
+// markingEdition is the first shred.Edition whose releases marked a table's history.
+const markingEdition = 2

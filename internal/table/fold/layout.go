@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,7 +95,7 @@ func (l Layouts) newGrower(t *topic.Topic, table *index.Table) *Grower {
 // grown returns old as t's settings, its schemas and a survey would have it.
 // Without a survey it gets no more columns.
 func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Survey) tablefile.Layout {
-	next, columns := old.Reviewed(old.Version+1), t.Config.TableColumns()
+	next, columns := old, t.Config.TableColumns()
 	next.Extra = true
 	next.Whole = columns == topic.ColumnsNone
 	switch {
@@ -106,7 +107,10 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 	if old.Whole && !next.Whole {
 		next = next.Reopened(old.Version + 1)
 	}
-	changed := next.Extra != old.Extra || next.Whole != old.Whole || next.Edition != old.Edition
+	if !next.Whole {
+		next = next.WithUnframed(valueSchemas(t), old.Version+1)
+	}
+	changed := next.Extra != old.Extra || next.Whole != old.Whole || !slices.Equal(next.Unframed, old.Unframed)
 
 	if survey != nil && !next.Whole {
 		evolved, err := l.Schemas.Evolve(t.Name, next.Outgrow(survey), survey.Schemas())
@@ -131,6 +135,13 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 		next.Version = old.Version + 1
 	}
 	return next
+}
+
+func valueSchemas(t *topic.Topic) (schemas []shred.ValueSchema) {
+	for _, s := range t.Config.ValueSchemas() {
+		schemas = append(schemas, shred.ValueSchema{ID: s.ID, SinceMs: s.SinceMs})
+	}
+	return schemas
 }
 
 // A Grower holds one table's layout while its events are folded, and adds the

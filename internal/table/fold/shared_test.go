@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const firstForeignID, firstUnusedID = 1000, 2000
@@ -63,5 +62,7 @@ func TestIDsOfNoSchemaDoNotCrowdOutASharedOne(t *testing.T) {
 }
 
 func TestSchemasOfOtherTopicsDoNotCrowdOutASharedOne(t *testing.T) {
-	knownbug.Shows(t, foldTypes(t, 1, valuesNaming(firstForeignID, 64), valuesNaming(1, 1)))
+	if err := foldTypes(t, 1, valuesNaming(firstForeignID, 1000), valuesNaming(1, 1)); err != nil {
+		t.Error(err)
+	}
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
-// maxWrites bounds how often one file is written because it brought new columns, other than those of schemas.
+// maxWrites bounds how often one file is written because it brought new columns, other than those of schemas and of names that move.
 const maxWrites = 3
 
 // errNotNow means that a rewrite must wait for a later pass. It is no failure.
@@ -200,7 +200,7 @@ func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 		typing := r.file.Typing
 		rewriter, err := r.copy(ctx, layout, tablefile.RewriteOptions{
 			Survey: survey, Hidden: typing.Oldest == 0 && typing.Done < r.file.Rows(),
-			Refill: typing.OldestRefill < layout.Refilled(), Replace: layout.Backfills() && layout.ReplacesSince(typing.OldestRefill),
+			Refill: typing.OldestRefill < layout.Refilled(),
 		})
 		if err != nil || survey == nil || survey.Empty() {
 			return rewriter, err
@@ -209,7 +209,7 @@ func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 		if err != nil || grown.Version == layout.Version {
 			return rewriter, err
 		}
-		if !grown.KnowsMoreSchemas(layout) {
+		if !grown.KnowsMoreSchemas(layout) && len(grown.Drifted) == len(layout.Drifted) {
 			try++
 		}
 		layout = grown

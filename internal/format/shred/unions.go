@@ -1,0 +1,123 @@
+package shred
+
+import (
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// An Avro schema that is a union has the one column "value", with a struct for each record. A bare record has its
+// fields at the top. A reader with either schema reads the rows of the other, so each is a version of both structs.
+
+// wholeUnion returns the union that a plan's whole value is, if it is one.
+func (r *relater) wholeUnion(root occurrence) (whole occurrence, ok bool) {
+	if root.branch != 0 || root.parsed == nil || root.parsed.declared != nil || len(root.stored.Fields) != 1 {
+		return whole, false
+	}
+	whole = root.members()[0]
+	return whole, whole.stored.Wire == wireUnion || whole.stored.Wire == wireOptional
+}
+
+// records returns the branches of a union that are structs. An optional has no column but its branch's.
+func (whole occurrence) records() []occurrence {
+	branches := []occurrence{whole}
+	if whole.stored.Wire == wireUnion {
+		branches = whole.members()
+	}
+	return slices.DeleteFunc(branches, func(b occurrence) bool {
+		return b.stored.Column == 0 || b.parsed == nil || b.stored.value().Kind != column.Struct
+	})
+}
+
+// branchesOf returns the records of those whole values that are unions, as versions of the root.
+func (r *relater) branchesOf(roots []occurrence) (branches []occurrence) {
+	for _, root := range roots {
+		whole, isUnion := r.wholeUnion(root)
+		if !isUnion {
+			continue
+		}
+		for _, record := range whole.records() {
+			record.branch = record.stored.Column
+			branches = append(branches, record)
+		}
+	}
+	return branches
+}
+
+// branchNames is recordNames for a record of a union.
+func (o occurrence) branchNames(s Schema) []string {
+	f := o.parsed.value()
+	if f.fullName == "" { // an outline has no more of an optional's record
+		return []string{"version of " + o.stored.value().Name}
+	}
+	s.Elsewhere = s.Elsewhere || f.namesake // its short name is another's too
+	return recordNames(&Field{declared: &declaration{names: append([]string{f.fullName}, f.declared.names[1:]...)}}, s)
+}
+
+// lowerRecords shows each bare record in the branch that the newest union with one has for it.
+func (r *relater) lowerRecords(roots []occurrence) {
+	var unions []occurrence
+	for _, root := range slices.Backward(roots) {
+		if whole, isUnion := r.wholeUnion(root); isUnion {
+			unions = append(unions, whole)
+		}
+	}
+	for _, record := range roots {
+		if record.branch != 0 || record.parsed == nil || record.parsed.declared == nil {
+			continue
+		}
+		for _, whole := range unions {
+			if branch, found := r.branchOfRecord(whole, record); found {
+				r.lower(record, whole, branch)
+				break
+			}
+		}
+	}
+}
+
+// branchOfRecord goes by full names and aliases first, since two branches may share a short name.
+func (r *relater) branchOfRecord(whole, record occurrence) (_ occurrence, found bool) {
+	for _, s := range []Schema{{Elsewhere: true}, r.schemaOf(record.plan)} {
+		names := recordNames(record.parsed, s)
+		for _, b := range whole.records() {
+			if slices.ContainsFunc(b.branchNames(s), func(name string) bool { return slices.Contains(names, name) }) {
+				return b, true
+			}
+		}
+	}
+	return whole, false
+}
+
+func (r *relater) lower(record, whole, branch occurrence) {
+	// The record may have a field of its own in the union's column.
+	if _, isOwn := r.origins[record.plan][whole.stored.Column]; isOwn {
+		return
+	}
+	record.family = whole.family
+	record.branch = branch.stored.Column
+	record.lowers = true
+	r.lowered[record.branch] = append(r.lowered[record.branch], record)
+	r.added = append(r.added, Fill{Column: record.branch, Plans: []int{record.plan}, Branch: record.branch, Lowers: true})
+}
+
+// withholdUnlowered follows all Claims. A union that is shown as text is rendered from a row's own union, and a bare record has none.
+func (r *relater) withholdUnlowered() {
+	for _, c := range r.layout.Claims {
+		holder := typedNode(r.tree, c.Column)
+		if len(r.lowered) > 0 && c.Parent == 0 && c.Name == bareName && holder != nil && !holder.Nested() && !r.allFill(holder.ID) {
+			r.lacking = append(r.lacking, holder.ID)
+		}
+	}
+}
+
+// allFill reports whether all lowered records have a value of their own for a column.
+func (r *relater) allFill(id int) bool {
+	for _, records := range r.lowered {
+		for _, record := range records {
+			if _, isFilled := r.origins[record.plan][id]; !isFilled {
+				return false
+			}
+		}
+	}
+	return true
+}

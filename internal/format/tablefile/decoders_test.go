@@ -1,0 +1,131 @@
+package tablefile
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+	pinned "github.com/tarnhq/tarn/test/golden"
+)
+
+func TestOnlyAnAbsentJSONMemberGetsAnAvroDefault(t *testing.T) {
+	for _, c := range []struct{ present, declared, want string }{
+		{`"USD"`, `["string","null"],"default":"EUR"`, "string: USD null EUR"},
+		{`2.5`, `"int","default":7`, "double: 2.5 null 7"},
+		{`"a"`, `["int","string"],"default":7`, "string: a null 7"},
+		{`[1.5]`, `{"type":"array","items":"int"},"default":[1,2]`, "list: 1.5 null 1,2"},
+	} {
+		newNamedTable(t).fold(`{"a":1,"v":`+c.present+`}`, `{"a":2,"v":null}`, `{"a":3}`).
+			register(avroField("v", c.declared)).want("v", "away").backfill().want("v", c.want).want("a", "double: 1 2 3")
+	}
+
+	item := avroRecord("Item", `{"name":"n","type":"double"},{"name":"at","type":{"type":"long","logicalType":"timestamp-millis"},"default":5}`)
+	newNamedTable(t).fold(`{"items":[{"n":1},null,{"n":2}]}`, `{"items":[]}`).register(avroField("items", `{"type":"array","items":`+item+`}`)).
+		backfill().fold(`{"items":[{"n":3,"at":9}]}`).want("items", "list: 1,5000,2,5000 null 3!")
+}
+
+func TestRowsOfAnotherFormatGetOnlyDeclaredDefaults(t *testing.T) {
+	newNamedTable(t, protobufVersion("int32 a = 1;")).fold("\x01\x00\x08\x01").register(avroInts("a tip=7")...).backfill().want("tip", "int: 7")
+	newNamedTable(t, avroInts("a")...).fold("\x01\x02").register(protobufVersion("int32 a = 1; int32 tip = 2;")).backfill().want("tip", "int: null")
+
+	// A JSON Schema has no defaults, and is then the reader.
+	newNamedTable(t).fold(`{"a":1}`).register(avroInts("tip=7")...).backfill().want("tip", "int: 7").
+		register(jsonField("tip", `{"type":"integer"}`)).backfill().want("tip", "long: null")
+}
+
+func TestARenamedMemberOfARenamedStructReachesRowsOfJSON(t *testing.T) {
+	place := avroRecord("Place", `{"name":"city","type":"string","aliases":["town"]},{"name":"floor","type":"int","default":4}`)
+	newNamedTable(t).fold(`{"at":{"town":"Oslo"}}`, `{"at":null}`).register(avroField("place", place+`,"aliases":["at"]`)).
+		backfill().want("place.city", "string: Oslo null").want("place.floor", "int: 4 null").want("at", "away")
+}
+
+func TestAnEnumShowsTheSymbolsThatItsNewestReadersGet(t *testing.T) {
+	const enum = `{"type":"enum","name":"S","symbols":[%s],"default":"OTHER"}`
+	newNamedTable(t, avroField("s", fmt.Sprintf(enum, `"OTHER","NEW","LOST"`))).fold("\x01\x02", "\x01\x04").
+		register(avroField("s", fmt.Sprintf(enum, `"NEW","OTHER"`))).want("s", "away").fold("\x02\x00").backfill().want("s", "string: NEW OTHER NEW")
+
+	const states = "enum S { NEW = 0; %s = 1; } repeated S s = 1;"
+	newNamedTable(t, protobufVersion(fmt.Sprintf(states, "SETTLED"))).fold("\x01\x00\x08\x01\x08\x00").
+		register(protobufVersion(fmt.Sprintf(states, "PAID"))).want("s", "away").backfill().want("s", "list: PAID,NEW")
+}
+
+func TestAVersionThatChangesNothingForOldRowsTakesNoNameAway(t *testing.T) {
+	const state = `{"name":"s","type":{"type":"enum","name":"S","symbols":["A"%s]},"default":"A"}`
+	x := newNamedTable(t, avroVersion(intPrice)).fold("\x01\x02").
+		register(avroVersion(intPrice + `,{"name":"tip","type":"int","default":7},` + fmt.Sprintf(state, ""))).backfill()
+	refilled := x.layout.Refilled()
+	x.register(avroVersion(intPrice+`,{"name":"tip","type":"long","default":7},`+fmt.Sprintf(state, `,"B"`))).
+		want("tip", "long: 7").want("s", "string: A")
+	if x.layout.Refilled() != refilled {
+		t.Errorf("all rows are to be read again: %+v", x.layout.Refills)
+	}
+
+	// Another default does change them.
+	x.register(avroInts("price tip=8")...).want("tip", "away").backfill().want("tip", "long: 8")
+}
+
+// The second edition bound both units to one column.
+func TestAnUpgradeTakesTwoUnitsOfTimeApart(t *testing.T) {
+	version := func(title string) shred.Schema {
+		return jsonField("opens", `{"type":"integer"`+title+`}`)
+	}
+	x := newNamedTable(t, version(""), version(" ")).fold("\x01"+`{"opens":7}`, "\x02"+`{"opens":8000}`).want("opens", "long: 7 8000")
+	x.layout.Edition = 2
+	x.versions = []shred.Schema{version(`,"title":"io.debezium.time.Time"`), version(`,"title":"io.debezium.time.MicroTime"`)}
+	x.register().backfill().want("opens", "away").want("opens_long_2", "long: null 8000").want("opens_long", "long: 7 null")
+}
+
+func TestAStoredLayoutKeepsWhatItsDecodersDecided(t *testing.T) {
+	const enum = `{"name":"s","type":{"type":"enum","name":"S","symbols":[%s],"default":"OTHER"}}`
+	x := newNamedTable(t).fold(`{"fee":1.5,"qty":2.5}`, `{"fee":2.5}`).register(
+		avroVersion(`{"name":"fee","type":"long"},`+fmt.Sprintf(enum, `"LOST","OTHER"`)),
+		avroVersion(`{"name":"cost","type":"long","aliases":["fee"]},{"name":"qty","type":"int","default":7},`+fmt.Sprintf(enum, `"OTHER"`)),
+	).unframed(shred.ValueSchema{ID: 1})
+	stored := pinned.File(t, "decoders-v5.layout", must(json.Marshal(x.layout)))
+	x.layout = Layout{}
+	check(t, json.Unmarshal(stored, &x.layout))
+	x.foldAsTheyAre("\x06\x00").backfill().want("fee", "away").
+		want("cost", "double: 1.5 2.5 3").want("qty", "double: 2.5 7 7").want("s", "string: null null OTHER")
+}
+
+func TestADefaultOfNullIsADefault(t *testing.T) {
+	const nullable = `["null","int"],"default":null`
+	newNamedTable(t, avroInts("a", "a tip=6")[0], avroInts("a tip=6")[0], avroField("tip", nullable)).fold("\x01\x02").want("tip", "int: null")
+	newNamedTable(t, append(avroInts("fee", "cost<fee"), avroField("cost", nullable))...).fold("\x01\x02").want("cost", "int: null")
+}
+
+func TestANameIsOnTextOnlyIfItsNewestTypeIsText(t *testing.T) {
+	newNamedTable(t, avroField("total", `"string"`)).fold("\x01\x029").register(avroField("total", `"int"`)).fold("\x02\xc8\x01").backfill().
+		want("total", "away").wantReason("total", "look for its values in total_string").want("total_string", "string: 9 100").
+		register(avroVersion(`{"name":"total","type":"string"} `)).backfill().want("total", "string: 9 100")
+	newNamedTable(t, jsonField("tags", `{"type":"string"}`), jsonField("tags", `{"items":{"type":"string"}}`)).want("tags", "away")
+
+	// Two types of event do not read each other.
+	refund := shred.Schema{Text: avroRecord("Refund", `{"name":"total","type":"int"}`)}
+	newNamedTable(t, avroField("total", `"string"`), refund).fold("\x01\x02a", "\x02\x02").want("total", "string: a 1")
+}
+
+func TestAnEmptyDefaultOfAListTakesNoNameFromItsMembers(t *testing.T) {
+	items := `{"type":"array","items":` + avroRecord("Item", `{"name":"n","type":"long"}`) + `},"default":[]`
+	newNamedTable(t).fold(`{"items":[{"n":1}]}`, `{"a":1}`).register(avroField("items", items)).backfill().want("items", "list: 1 null")
+	x := newNamedTable(t).fold(`{"items":[{"n":1}]}`).register(avroField("items", items))
+	if _, away := x.layout.Shown(shred.Naming{}); len(away) > 0 {
+		t.Errorf("%+v are away", away)
+	}
+}
+
+func TestAnIntegerThatAGuessedDoubleWouldRoundMovesItsNameToALong(t *testing.T) {
+	const large = 1<<60 + 1
+	for schema, value := range map[*shred.Schema]string{
+		new(jsonField("n", `{"type":"integer"}`)): fmt.Sprintf(`{"n":%d}`, large),
+		new(avroField("n", `"long"`)):             firstVersionsLong(large),
+	} {
+		x := newNamedTable(t).fold(`{"n":12}`).register(*schema).backfill().want("n", "double: 12").
+			fold(value).backfill().want("n", fmt.Sprint("long: 12 ", float64(large)))
+		newNamedTable(t).fold(`{"n":1.5}`).register(*schema).fold(value).backfill().want("n", "away")
+		if rows := readRows(t, x.files[1].data); rows[0].unfit {
+			t.Errorf("got %+v", rows)
+		}
+	}
+}
