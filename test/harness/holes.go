@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/holetest"
@@ -33,7 +34,9 @@ func (c *Cluster) ForgetSegments(brokers ...string) {
 			if err != nil {
 				return err
 			}
-			return fmt.Errorf("%s is not swept yet", object.Name)
+			if !chain.IsFence(object) {
+				return fmt.Errorf("%s is not swept yet", object.Name)
+			}
 		}
 		return nil
 	})

@@ -20,6 +20,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -100,7 +101,7 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 				seen[kind[1]+kind[2]] = true
 			case strings.HasPrefix(object.Name, lane.Folder):
 				checkpoints++
-			case !strings.HasPrefix(object.Name, cluster.Folder):
+			case !strings.HasPrefix(object.Name, cluster.Folder) && !strings.HasPrefix(object.Name, chain.Folder):
 				others = append(others, object)
 			}
 		}

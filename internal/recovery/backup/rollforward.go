@@ -41,7 +41,7 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 	if err != nil {
 		return err
 	}
-	found, err := claims.Follow(ctx, r.store, anchor)
+	found, err := claims.FollowByName(ctx, r.cluster, r.store, anchor)
 	if err != nil {
 		return err
 	}

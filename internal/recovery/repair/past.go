@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -171,6 +172,9 @@ func (t *tableLook) unsweptEntries(ctx context.Context) (map[topic.Share][]*lane
 	for object, err := range t.store.List(ctx, segment.Folder) {
 		if err != nil {
 			return nil, err
+		}
+		if chain.IsFence(object) {
+			continue
 		}
 		segments[object.Name] = object.Size
 		if generation, ours := cluster.GenerationOf(object.Name); ours {

@@ -165,6 +165,13 @@ func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
 			b := startBroker(t, cat, store, 1)
 			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
 			time.Sleep(10 * time.Second)
+			// A mark falls due just now. If it landed, the old catalog would be refused without any look at the images.
+			b.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+				if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cluster.Folder) {
+					return objstore.ErrInjected
+				}
+				return do()
+			})
 			old := catalogtest.Copy(t, cat)
 			value, answer := b.produce(orders, 0, 7, 0)
 			b.catalog.CutOff(true)

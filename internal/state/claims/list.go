@@ -3,6 +3,8 @@ package claims
 import (
 	"context"
 	"fmt"
+	"iter"
+	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,56 +14,63 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-const (
-	// maxPassedOver is how many older segments a listing goes through. With no sweep there may be millions.
-	maxPassedOver       = 5000
-	maxParallelListings = 16
-)
+// maxPassedOver is how many unwanted objects in a row a listing goes through before it skips ahead. That is
+// one page, so a small cluster needs one request for all key ranges. With no sweep there may be millions.
+const maxPassedOver = 1000
 
-// listFrom returns at least the segments from a generation on.
-func listFrom(ctx context.Context, store objstore.Store, from cluster.Generation) (listed []objstore.Object, _ error) {
-	passedOver := 0
-	for object, err := range store.List(ctx, segment.Folder) {
-		if err != nil {
-			return nil, err
-		}
-		listed = append(listed, object)
-		if generation, ours := cluster.GenerationOf(object.Name); ours && generation < from {
-			passedOver++
-		}
-		if passedOver > maxPassedOver {
-			break
-		}
-	}
-	if passedOver <= maxPassedOver {
-		return listed, nil
-	}
-	return listPrefixes(ctx, store, prefixesFrom(from))
-}
-
-// prefixesFrom returns about a hundred, which cover each generation from one on once.
-func prefixesFrom(from cluster.Generation) []string {
-	digits := fmt.Sprintf("%08x", uint32(from))
-	prefixes := []string{segment.Folder + "g" + digits}
-	for i := range digits {
-		for _, digit := range "0123456789abcdef" {
-			if digit > rune(digits[i]) {
-				prefixes = append(prefixes, segment.Folder+"g"+digits[:i]+string(digit))
-			}
-		}
-	}
-	return prefixes
-}
-
-func listPrefixes(ctx context.Context, store objstore.Store, prefixes []string) ([]objstore.Object, error) {
-	listed := make([][]objstore.Object, len(prefixes))
-	listings, ctx := errgroup.WithContext(ctx)
-	listings.SetLimit(maxParallelListings)
-	for i, prefix := range prefixes {
-		listings.Go(func() error {
-			for object, err := range store.List(ctx, prefix) {
+// ListGenerations yields the objects of a folder whose generations are at least from and below end. They are in
+// the order of their generations only within each key range (see objstore.Spread). An error ends the sequence.
+func ListGenerations(ctx context.Context, store objstore.Store, folder string, from, end cluster.Generation) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		// listAfter returns where to go on, or "" when there is no more to do.
+		listAfter := func(after string) string {
+			passedOver := 0
+			for object, err := range objstore.ListAfter(ctx, store, folder, after) {
 				if err != nil {
-					return err
+					yield(object, err)
+					return ""
+				}
+				generation, ours := cluster.GenerationOf(object.Name)
+				switch {
+				case !ours:
+				case from <= generation && generation < end:
+					passedOver = 0
+					if !yield(object, nil) {
+						return ""
+					}
+				case passedOver < maxPassedOver:
+					passedOver++
+				default:
+					return skipFrom(object.Name, generation, from)
+				}
+			}
+			return ""
+		}
+		for after := listAfter(""); after != ""; {
+			after = listAfter(after)
+		}
+	}
+}
+
+// skipFrom returns a name after which the next wanted object comes, given an unwanted one.
+func skipFrom(object string, generation, from cluster.Generation) string {
+	keyRange := path.Dir(object) + "/"
+	if generation < from {
+		return max(object, fmt.Sprintf("%sg%08x", keyRange, uint32(from)))
+	}
+	return max(object, keyRange+"g~")
+}
+
+// ListSegments returns the objects of segment.Folder from a generation on, fences included.
+// It lists them twice and returns both listings, since what a short one has missed would be lost for good.
+func ListSegments(ctx context.Context, store objstore.Store, from cluster.Generation) ([]objstore.Object, error) {
+	var listed [2][]objstore.Object
+	listings, ctx := errgroup.WithContext(ctx)
+	for i := range listed {
+		listings.Go(func() error {
+			for object, err := range ListGenerations(ctx, store, segment.Folder, from, cluster.NoObjects) {
+				if err != nil {
+					return fmt.Errorf("listing the segments: %w", err)
 				}
 				listed[i] = append(listed[i], object)
 			}
@@ -69,5 +78,5 @@ func listPrefixes(ctx context.Context, store objstore.Store, prefixes []string) 
 		})
 	}
 	err := listings.Wait()
-	return slices.Concat(listed...), err
+	return slices.Concat(listed[:]...), err
 }

@@ -1,6 +1,8 @@
 package claims
 
 import (
+	"context"
+	"iter"
 	"math"
 	"slices"
 	"testing"
@@ -10,28 +12,57 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
+// countingStore counts the objects that its listings yield.
+type countingStore struct {
+	objstore.Store
+	yielded int
+}
+
+func (s *countingStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		for object, err := range s.Store.List(ctx, prefix) {
+			s.yielded++
+			if !yield(object, err) {
+				return
+			}
+		}
+	}
+}
+
 func TestAListingPassesOverManyOldSegmentsAndMissesNoOther(t *testing.T) {
-	store := objstore.NewMemory()
-	generations := []cluster.Generation{0xffff, 0x10000, 0xa00000, math.MaxUint32}
-	for g := range cluster.Generation(2 * maxPassedOver) {
+	const keyRanges = 17 // with that of earlier releases
+	store := &countingStore{Store: objstore.NewMemory()}
+	generations := []cluster.Generation{0xffff, 0x10000, 0xa00000, math.MaxUint32 - 1}
+	for g := range cluster.Generation(48 * maxPassedOver) {
 		generations = append(generations, g)
 	}
 	slices.Sort(generations)
-	for _, g := range generations {
-		if err := store.Put(t.Context(), segment.Name(cluster.NameOf(g, 1)), nil); err != nil {
+	for i, g := range generations {
+		name := objstore.Spread(segment.Folder, cluster.NameOf(g, 1)+".0")
+		if i%10 == 0 {
+			name = segment.Name(cluster.NameOf(g, 1))
+		}
+		if err := store.Put(t.Context(), name, nil); err != nil {
 			t.Fatal(err)
 		}
 	}
-	for _, from := range []cluster.Generation{0x19af, 0x1fff, 0x2000, 0x10000} {
-		listed, err := listFrom(t.Context(), store, from)
+	for _, span := range [][2]cluster.Generation{{0, 7}, {0x19af, 0x2000}, {0x1fff, cluster.NoObjects}, {0x9fff, 0xa001}, {0x10000, cluster.NoObjects}} {
+		store.yielded = 0
 		var got []cluster.Generation
-		for _, object := range listed {
+		for object, err := range ListGenerations(t.Context(), store, segment.Folder, span[0], span[1]) {
+			if err != nil {
+				t.Fatal(err)
+			}
 			g, _ := cluster.GenerationOf(object.Name)
 			got = append(got, g)
 		}
 		slices.Sort(got)
-		if want := generations[slices.Index(generations, from):]; err != nil || !slices.Equal(got, want) {
-			t.Errorf("from %x: %d segments, want %d: %v", from, len(got), len(want), err)
+		want := slices.DeleteFunc(slices.Clone(generations), func(g cluster.Generation) bool { return g < span[0] || g >= span[1] })
+		if !slices.Equal(got, want) {
+			t.Errorf("%x: %d segments, want %d", span, len(got), len(want))
+		}
+		if unwanted := store.yielded - len(got); unwanted > 2*keyRanges*(maxPassedOver+1) {
+			t.Errorf("%x: it went through %d others", span, unwanted)
 		}
 	}
 }

@@ -76,6 +76,8 @@ func (c *Cluster) PlanMend(ctx context.Context, key string) (Mend, error) {
 		return c.planCopy(ctx, upgradeKeys)
 	case confirmedKey:
 		return c.Stamp, nil
+	case numberedKey:
+		return c.mendNumbered, nil
 	case markedKey:
 		return c.nameNewMark, nil
 	case addressesKey:

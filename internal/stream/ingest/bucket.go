@@ -16,25 +16,20 @@ type Bucket struct {
 	Store   objstore.Store
 }
 
-func (b Bucket) newName() string { return segment.Name(b.Cluster.NewName()) }
+func (b Bucket) newName() string { return b.Cluster.NewSegmentName(false) }
 
-// put stores a segment within the lease, and returns which of its copies has it.
+// put stores a segment, and returns which of its copies has it.
 func (b Bucket) put(ctx context.Context, name string, data []byte, checksum uint32, twinned bool) (uint8, error) {
 	ctx = objstore.Foreground(ctx)
 	if twinned {
 		ctx = objstore.Urgent(ctx)
 	}
-	var stored int
-	err := b.Cluster.Leased(ctx, func(ctx context.Context) (err error) {
-		stored, err = objstore.PutAny(objstore.Expecting(ctx, checksum), b.Store, segment.CopyNames(name), data)
-		return err
-	})
-	return uint8(stored), err
+	return b.Cluster.PutSegment(ctx, b.Store, name, data, checksum)
 }
 
 // PutClaims stores a segment that holds only claims, for a sequencer, and returns its name.
 func (b Bucket) PutClaims(ctx context.Context, claims [][]byte) (string, error) {
-	name := segment.LateName(b.Cluster.NewName())
+	name := b.Cluster.NewSegmentName(true)
 	data := segment.AppendTrailer(nil, claims)
 	stored, err := b.put(ctx, name, data, crc32.Checksum(data, castagnoli), true)
 	return segment.CopyName(name, stored), err
@@ -48,5 +43,6 @@ func (b Bucket) EmptySegment() (name string, data []byte) {
 	for len(data) < probeBytes {
 		data = segment.Append(data, &segment.Block{Ends: make([]int, lane.Slots)}, segment.Plain)
 	}
-	return b.newName(), segment.AppendTrailer(data, nil)
+	// It is no part of the chain, where its number would leave a gap if it failed.
+	return segment.Name(b.Cluster.NewName()), segment.AppendTrailer(data, nil)
 }

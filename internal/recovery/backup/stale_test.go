@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"iter"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/catalogtest"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// staleStore lists only the objects that it had at some moment. It answers all else truly.
+type staleStore struct {
+	objstore.Store
+	had map[string]bool
+}
+
+func (s *scene) listingAsOfNow() staleStore {
+	stale := staleStore{Store: s.store, had: map[string]bool{}}
+	for _, object := range s.store.Objects("") {
+		stale.had[object.Name] = true
+	}
+	return stale
+}
+
+func (s staleStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		for object, err := range s.Store.List(ctx, prefix) {
+			// A node does not start where it cannot see its own marks.
+			isShown := s.had[object.Name] || strings.HasPrefix(object.Name, cluster.Folder)
+			if isShown && !yield(object, err) {
+				return
+			}
+		}
+	}
+}
+
+// acknowledgeInChain commits one claim, whose segment is stored as a broker's is.
+func (c *claimer) acknowledgeInChain(late bool) {
+	name := c.node.member.NewSegmentName(late)
+	e := must(c.tip.Claim(uint64(c.era), name, 0, nil)).Witnessing(c.committed)
+	data := segment.AppendTrailer(nil, [][]byte{e.Encode()})
+	c.commit(e.WithCopy(must(c.node.member.PutSegment(c.ctx, c.store, name, data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))))
+}
+
+func TestARollForwardFindsTheSegmentsThatAStaleListingHides(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		c.acknowledgeInChain(false)
+		old, stale := catalogtest.Copy(t, c.catalog), c.listingAsOfNow()
+		for i := range 30 {
+			if i%10 == 0 {
+				c.tick(0)
+				must(0, c.node.member.Sync(c.ctx))
+			}
+			c.acknowledgeInChain(i%7 == 0)
+		}
+		must(c.startOn(old, stale))
+		c.wantTip(old)
+	})
+}
+
+func TestAStaleListingHidesNoWriterThatIsNewer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		beforeWriter, stale := catalogtest.Copy(t, c.catalog), c.listingAsOfNow()
+		c.acknowledgeInChain(false)
+		afterWriter := catalogtest.Copy(t, c.catalog)
+		c.acknowledgeInChain(false)
+
+		if _, err := c.startOn(beforeWriter, stale); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("on a catalog from before the writer, a node got %v", err)
+		}
+		if _, err := c.startOn(afterWriter, stale); err == nil || errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("with a listing from before the writer, a node should wait, and got %v", err)
+		}
+		must(c.startOn(afterWriter, c.store))
+		c.wantTip(afterWriter)
+	})
+}
+
+func TestAStaleListingHidesNoConfirmedChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		old, stale := catalogtest.Copy(t, s.catalog), s.listingAsOfNow()
+		for range 3 {
+			s.change(n.member)
+			must(n.step(s.ctx))
+		}
+		if _, err := s.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("the old catalog passes: %v", err)
+		}
+	})
+}
+
+func TestAStaleListingHidesNoCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		first := s.rolledForward(s.catalog)
+		s.commitOffset(first, 10)
+		old, stale := catalogtest.Copy(t, s.catalog), s.listingAsOfNow()
+		s.commitOffset(first, 20)
+		must(0, CatchUp(s.ctx, must(Visit(s.ctx, old, stale)), stale, quiet))
+
+		var verdict error
+		if got, _ := must(groupstore.Read(s.ctx, old, "g")).Offsets.Get(notedPartition); got.At != 20 {
+			verdict = fmt.Errorf("the group is at %d, though 20 was confirmed", got.At)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}

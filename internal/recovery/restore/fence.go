@@ -1,0 +1,35 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tarnhq/tarn/internal/state/chain"
+	"github.com/tarnhq/tarn/internal/state/claims"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+)
+
+// fenceWriters returns once no writer of an earlier epoch can count a segment as stored that the
+// restore will not find, even if it is frozen and the store's clocks are wrong. See package chain.
+// It must follow BeginEpoch. horizon is no higher than the old catalog's.
+func fenceWriters(ctx context.Context, cfg Config, store *rememberingStore, horizon cluster.Generation) error {
+	links, err := cluster.ListChains(ctx, cfg.Store, horizon)
+	if err != nil {
+		return err
+	}
+	listed, err := claims.ListSegments(ctx, cfg.Store, horizon)
+	if err != nil {
+		return err
+	}
+	unlisted, err := chain.Walk{Store: cfg.Store, From: uint32(horizon), Listed: append(links, listed...)}.Fence(ctx)
+	if err != nil {
+		return fmt.Errorf("fencing the old cluster's writers: %w", err)
+	}
+	if len(unlisted.Unreadable) > 0 {
+		cfg.Logger.Warn("some old writers are fenced only by their leases, since their links are damaged", "error", fmt.Sprintf("%.1000v", errors.Join(unlisted.Unreadable...)))
+	}
+	// The fence rests on all of these, so no later listing may leave one out.
+	store.remember(append(listed, unlisted.Segments...))
+	return nil
+}
