@@ -1,5 +1,7 @@
 # One short listing made a catalog that was put back pass for good
 
+The case that is called open below was closed by [numbered stamps](chains.md).
+
 **How it showed.** In virtual time, a catalog was put back while a node was away, and the store ended that node's next listing of `backups/` early.
 The node carried on, and from then on the catalog passed every check, without an event that had been acknowledged.
 

@@ -1,5 +1,7 @@
 # A frozen node acknowledged after a restore, misled by the store's dates (narrowed)
 
+Events are now guarded by [chains](chains.md). What remains below holds for commits and changes.
+
 **Who found it.** Independent testing of [the lease](lease.md).
 
 **How it showed.** A machine was frozen throughout a restore, and counted a PUT that the restore had missed. Either the store dated that PUT by its start, or the server that answered it was behind.
