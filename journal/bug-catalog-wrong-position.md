@@ -39,7 +39,7 @@ if nothing was written since etcd's last snapshot, a twin of the write before th
 **Fix.** The database still has its keys as they were before the newest write. A start judges the conditions of the earlier twins against those, as etcd would (`twin.go`).
 The first since the write before that passes has written the record, and the member goes on from there. On a sound disk that is the entry which did write it, or a later one that changed nothing.
 
-**Tests.** `TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite` fails without it. So does `TestAStartFindsTheTwinThatWasApplied`, which holds each kind of condition against a real etcd's verdict.
+**Tests.** `TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite`, which is gone now, failed without it. So does `TestAStartFindsTheTwinThatWasApplied`, which holds each kind of condition against a real etcd's verdict.
 
 **Cost.** One more pass over the records, at a start of all members, on a disk without a bookmark whose log has a twin.
 
@@ -53,7 +53,7 @@ Each entry then meets at least the alarms that it met before, and an alarm only 
 
 **Cost.** A few entries more to apply at such a start.
 
-## Still open: a disk without a bookmark
+## A disk without a bookmark
 
 That is one which an earlier release wrote last, or this one in the moment between opening it and guarding it. The members' comparison of hashes is still the only guard if the number has risen past:
 
@@ -67,3 +67,10 @@ the position has risen by one. `0abc5be` leaves the same bytes in both cases, an
 
 Several disks could tell: each member could apply its own log up to a common entry, and compare revisions with the others before any serves. That was not built. It is a new step in every start of all members,
 which earlier releases would not take part in, and with only two disks it cannot say which is wrong. Nor would it help a single member.
+
+**So such a disk is refused.** A member with one takes a copy from a member that runs, as in any rolling restart, and never starts from it by itself. A single member has nobody to copy from, and needs
+`--trust-old-disk` once; the risk above is then the operator's, for that start. The search for twins (134 lines that judged etcd's conditions again) went with this, and so did the test of the alarm that was not there.
+`TestASingleMemberRefusesADiskWithoutABookmark` has both scenes.
+
+Refusing made it matter that this release never leaves such a disk. A new address changed the members in the database before etcd had rewritten the bookmark, so now both are written together.
+One moment is left, which was argued and not run: after a member has taken a leader's snapshot and before its guard is back. If all die then, it copies from that leader.

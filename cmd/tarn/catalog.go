@@ -20,6 +20,9 @@ type catalogCmd struct {
 	PeerListen string            `placeholder:"HOST:PORT" help:"Address for the other members, if not the one in --members."`
 	Admin      string            `default:"127.0.0.1:9642" help:"Address for metrics, health, profiles and the recovery override."`
 	QuotaMib   int64             `default:"8192" help:"Size of the database, in MiB, at which writes are refused."`
+	// Lets a single member start on a disk of format level 1 or 2; there is no measured gain. Off because damage to such a
+	// disk's position can skip a write unnoticed. Turn it on for that one start. See journal/bug-catalog-wrong-position.md.
+	TrustOldDisk bool `help:"Go on from a disk of format level 1 or 2 although no other member serves. Needed once, to upgrade a single member."`
 
 	importFlags
 	secureFlags
@@ -63,7 +66,7 @@ func (c *catalogCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	m, err := member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Listen: c.Listen, PeerListen: c.PeerListen, Members: c.Members, TLS: source,
-		QuotaBytes: c.QuotaMib << 20, Import: outside, Logger: log, Registerer: adm.Registry,
+		QuotaBytes: c.QuotaMib << 20, Import: outside, TrustOldDisk: c.TrustOldDisk, Logger: log, Registerer: adm.Registry,
 	})
 	if err != nil {
 		return err

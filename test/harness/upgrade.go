@@ -1,7 +1,11 @@
 package harness
 
 import (
+	"bytes"
 	"errors"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +25,23 @@ func (r *earlierRelease) programOf(node string) string {
 		return ""
 	}
 	return r.program
+}
+
+// withoutBookmarks are the releases of format levels 1 and 2.
+var withoutBookmarks = []string{"0abc5be", "ea5e78b"}
+
+// trustOldDisk takes the manual's step for a single member of such a release, and for no other.
+func (c *Cluster) trustOldDisk(o Options) {
+	database, err := os.ReadFile(filepath.Join(c.Dir, "catalog-0", "member", "snap", "db"))
+	isPreparedOld := err == nil && !bytes.Contains(database, []byte("tarnBookmark"))
+	if o.Catalogs > 1 || !isPreparedOld && !slices.Contains(withoutBookmarks, o.Release) {
+		return
+	}
+	// Those releases would refuse the flag, but pass over its variable.
+	env := map[up.Role][]string{}
+	maps.Copy(env, c.cfg.Env)
+	env[up.Catalog] = append([]string{"TARN_TRUST_OLD_DISK=true"}, env[up.Catalog]...)
+	c.cfg.Env = env
 }
 
 // Install has nodes run this release from their next start, in a cluster of Options.Release.

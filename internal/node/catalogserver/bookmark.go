@@ -73,17 +73,43 @@ func (g *guard) keepBookmark(hooks *backend.Hooks) {
 	writePosition := *hooks
 	*hooks = backend.NewHooks(func(tx backend.UnsafeReadWriter) {
 		writePosition.OnPreCommitUnsafe(tx)
-		b := bookmark{state: state{revision: g.totals.revision}}
-		b.at.Index, b.at.Term = schema.UnsafeReadConsistentIndex(tx)
-		for _, bucket := range otherBuckets {
-			_ = tx.UnsafeForEach(bucket, func(key, value []byte) error { // fails only if this does
-				b.state.add(bucket.String(), key, value)
-				return nil
-			})
-		}
-		tx.UnsafePut(schema.Auth, []byte(bookmarkKey), b.encode())
+		putBookmark(tx, g.totals.revision)
 	})
 	g.batch.changed = true // so that there is a next transaction
+}
+
+// putBookmark describes a database as tx has it. revision is that of its newest record.
+func putBookmark(tx backend.UnsafeReadWriter, revision int64) {
+	b := bookmark{state: state{revision: revision}}
+	b.at.Index, b.at.Term = schema.UnsafeReadConsistentIndex(tx)
+	for _, bucket := range otherBuckets {
+		_ = tx.UnsafeForEach(bucket, func(key, value []byte) error { // fails only if this does
+			b.state.add(bucket.String(), key, value)
+			return nil
+		})
+	}
+	tx.UnsafePut(schema.Auth, []byte(bookmarkKey), b.encode())
+}
+
+// renewBookmark follows a change to a database that etcd has not opened. Otherwise a member
+// that is killed before etcd starts would find a bookmark that no longer fits.
+func (db database) renewBookmark(revision int64) {
+	tx := db.BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	for _, bucket := range append([]backend.Bucket{schema.Auth}, otherBuckets...) {
+		tx.UnsafeCreateBucket(bucket)
+	}
+	putBookmark(tx, revision)
+}
+
+// isProven reports whether it is known which entries the database has applied. Without a bookmark
+// it is not: a sound disk and one whose position is damaged can have the very same bytes.
+func (c *contents) isProven(log raftLog) bool {
+	_, fits := c.bookmarked(log)
+	// The first start was killed before it had written one.
+	isUnused := c.applied.Index == 0 && c.totals.records == 0
+	return fits || isUnused
 }
 
 // bookmarked returns the bookmark's position, if the database is as it was there and the log goes through it.

@@ -152,7 +152,13 @@ func (m *Member) fetchCopy(ctx context.Context, next step) (size int64, err erro
 	}
 	m.post.expect(vetted.records)
 
-	err = withDatabase(dir, func(db database) error { return m.adopt(db, entries, end, next) })
+	err = withDatabase(dir, func(db database) error {
+		if err := m.adopt(db, entries, end, next); err != nil {
+			return err
+		}
+		db.renewBookmark(vetted.state.revision)
+		return nil
+	})
 	if err == nil && next.lossy {
 		err = m.confess(dir)
 	}

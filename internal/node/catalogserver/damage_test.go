@@ -439,6 +439,9 @@ func TestAMemberThatTheOthersContradictIsReplaced(t *testing.T) {
 	old, wrong := rots["value"](rev)
 	odd := c.members[0]
 	overwrite(odd.database(), old, wrong)
+	for _, p := range c.members {
+		p.Config.TrustOldDisk = true // none has a bookmark
+	}
 	c.start(c.members...)
 
 	// Only a catalog that is written to is compacted, and so hashed.

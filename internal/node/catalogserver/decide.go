@@ -31,16 +31,18 @@ func (p position) compare(q position) int {
 
 // A report is what a member tells one that is recovering.
 type report struct {
-	Name     string
-	Cluster  string // the random name of its cluster, if it has one
-	Stage    stage
-	Damaged  bool // its disk holds something that cannot be read
-	Running  bool // its etcd is started, so it can give a copy
-	Led      bool // and knows of a leader; Last and Term are then left out
-	Serving  bool // and answers clients
-	Last     position
-	Term     uint64 // the latest that it has seen
-	Override bool   // an operator has accepted loss
+	Name    string
+	Cluster string // the random name of its cluster, if it has one
+	Stage   stage
+	Damaged bool // its disk holds something that cannot be read
+	Running bool // its etcd is started, so it can give a copy
+	Led     bool // and knows of a leader; Last and Term are then left out
+	Serving bool // and answers clients
+	Last    position
+	Term    uint64 // the latest that it has seen
+	// Unproven says that nothing confirms its database's position, and no operator has accepted that.
+	Unproven bool
+	Override bool // an operator has accepted loss
 }
 
 type action int
@@ -72,6 +74,9 @@ func wait(format string, args ...any) step { return step{reason: fmt.Sprintf(for
 func waitToFound(format string, args ...any) step {
 	return step{reason: fmt.Sprintf(format, args...), usual: true}
 }
+
+const unprovenDisk = "this disk has no bookmark, as those of format levels 1 and 2 have none, so damage to its position could skip a write unnoticed. " +
+	"Start the members on the release that wrote it, and then replace them one at a time. A single member needs --trust-old-disk once. See docs/operate/upgrading.md"
 
 // overrideTerms is how far an override moves the term, so that the history
 // that the operator chose outranks the log of any member that was left out.
@@ -138,9 +143,12 @@ func decide(names []string, self report, others map[string]report) step {
 		next.term += overrideTerms
 		next.lossy = len(missing) > 0 || len(lost) >= majority
 	}
+	isFreshest := self.Stage == stageLogged && self.Last == logged.Last
 	switch {
-	case self.Stage == stageLogged && self.Last == logged.Last:
+	case isFreshest && !self.Unproven:
 		next.action, next.donor = actKeep, ""
+	case isFreshest && next.donor == "":
+		return wait(unprovenDisk)
 	case next.donor == "":
 		return wait("waiting for %s to start: it has the freshest log", logged.Name)
 	}

@@ -221,11 +221,9 @@ func (d disk) keep(own *ownDisk, term uint64, peerURLs map[string]string) error 
 		if db.applied() != own.database.applied {
 			return nil
 		}
-		at, err := own.database.beforeTwins(own.database.settled(own.log), own.log, db)
-		if err == nil {
-			db.setApplied(at)
-		}
-		return err
+		db.setApplied(own.database.settled(own.log))
+		db.renewBookmark(own.database.state.revision)
+		return nil
 	})
 }
 

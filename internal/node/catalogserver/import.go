@@ -171,12 +171,11 @@ func (m *Member) vouchForImport(member string) error {
 		return fmt.Errorf("the imported database: %w", err)
 	}
 	return withDatabase(member, func(db database) error {
+		db.renewBookmark(found.state.revision)
 		tx := db.BatchTx()
 		tx.LockOutsideApply()
 		defer tx.Unlock()
 		tx.UnsafePut(schema.Meta, []byte(digestKey), digest{totals: found.totals, applied: importedAt.Index, members: list(m.names)}.encode())
-		tx.UnsafeCreateBucket(schema.Auth)
-		tx.UnsafePut(schema.Auth, []byte(bookmarkKey), bookmark{at: importedAt, state: found.state}.encode())
 		return nil
 	})
 }

@@ -53,6 +53,8 @@ type Config struct {
 	CatchUpBytes int64
 	// TLS, if set, admits only nodes to both ports. All members have it or none.
 	TLS *certs.Source
+	// TrustOldDisk lets the member go on from its own disk although that has no bookmark.
+	TrustOldDisk bool
 	// Import, if set, is what a new catalog starts with. One that has been imported ignores it.
 	Import *Import
 

@@ -140,10 +140,14 @@ func (m *Member) nextStep(ctx context.Context) (step, error) {
 		if err != nil {
 			return step{}, fmt.Errorf("folder %s: %w", m.cfg.Dir, err)
 		}
+		self.Unproven = self.Stage == stageLogged && !m.cfg.TrustOldDisk && !m.own.database.isProven(m.own.log)
 		m.evidence.Store(&self)
 	}
 	self := *m.evidence.Load()
 	self.Override = m.override.Load()
+	if self.Unproven && len(m.names) == 1 {
+		return step{}, errors.New(unprovenDisk) // no other member can end the wait
+	}
 	next := decide(m.names, self, others)
 	if next.action == actWait && len(silent) > 0 {
 		next.reason += " (" + strings.Join(silent, "; ") + ")"

@@ -12,9 +12,9 @@ import (
 // settled returns the position from which a member goes on with its own database and log.
 //
 // The position that etcd stores has no checksum, so it is the bookmark's. A database that was last
-// written without a guard has none that fits. A position that has risen would then skip writes, and
-// the digest only bounds it from below. But the entries after the one that wrote the newest
-// record have changed no record. If they were applied, they find the same records again, and
+// written without a guard has none that fits, and gets here only with Config.TrustOldDisk. A position
+// that has risen would then skip writes. But the entries after the one that wrote the newest record
+// have changed no record. If they were applied, they find the same records again, and
 // change none again. So they are applied once more, whatever the position says.
 func (c *contents) settled(log raftLog) position {
 	if at, fits := c.bookmarked(log); fits {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,7 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // setPosition changes the number of the last applied entry in a stopped member's database.
@@ -55,8 +56,9 @@ func TestADatabaseWhosePositionHasFallenBelowItsLastWriteIsDamaged(t *testing.T)
 	}
 }
 
-// dropBookmark makes a stopped member's database one that an earlier release wrote.
+// dropBookmark makes a stopped member's database one that an earlier release wrote, and that its operator trusts.
 func (p *process) dropBookmark() {
+	p.Config.TrustOldDisk = true
 	check(withDatabase(p.disk().member(), func(db database) error {
 		tx := db.BatchTx()
 		tx.LockOutsideApply()
@@ -208,10 +210,68 @@ func TestAPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite(t *testing.T) {
+// No rule could tell these disks from sound ones.
+func TestASingleMemberRefusesADiskWithoutABookmark(t *testing.T) {
 	t.Parallel()
-	if err := risePast(t, putTwin, (*process).dropBookmark); err != nil {
-		t.Error(err)
+	for _, follow := range []func(*cluster, *process){putTwin, liftAlarm} {
+		c, p := startSettled(t)
+		c.put("twin-key", nil)
+		c.killWithLaggingDatabase(p, func() {
+			c.put("skipped", nil)
+			follow(c, p)
+		})
+		p.setPosition(func(uint64) uint64 { return must(readLog(p.disk().member())).last().Index })
+		p.dropBookmark()
+		p.Config.TrustOldDisk = false
+
+		before := must(os.ReadFile(p.database()))
+		if _, err := must(New(p.Config)).recover(t.Context()); err == nil || !strings.Contains(err.Error(), "--trust-old-disk") {
+			t.Errorf("its recovery ends with %v", err)
+		}
+		if !bytes.Equal(must(os.ReadFile(p.database())), before) {
+			t.Error("the database has changed")
+		}
+	}
+}
+
+func TestDisksWithoutABookmarkWaitUntilAMemberServes(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := startCluster(t, 3)
+	written := c.put("k", nil)
+	c.wantSameData()
+	c.kill(c.members...)
+	freshest := slices.MaxFunc(c.members, func(a, b *process) int {
+		return must(readLog(a.disk().member())).last().compare(must(readLog(b.disk().member())).last())
+	})
+	for _, p := range c.members {
+		p.dropBookmark()
+		p.Config.TrustOldDisk = false
+	}
+	c.start(c.members...)
+	c.awaitSays("this disk has no bookmark", freshest)
+	for _, p := range c.members {
+		if p.report().Running {
+			t.Errorf("%s has started", p.Config.Name)
+		}
+	}
+
+	c.kill(freshest)
+	freshest.Config.TrustOldDisk = true
+	c.start(freshest)
+	c.awaitReady(c.members...)
+	c.wantKept("k", written)
+}
+
+// Otherwise a member that is killed at this moment would refuse its own disk.
+func TestABookmarkStillFitsWhenAMemberHasANewAddress(t *testing.T) {
+	t.Parallel()
+	c, p := startSettled(t)
+	c.putPrecious()
+	c.kill(p)
+	check(p.disk().keep(p.disk().examine(), 0, map[string]string{p.Config.Name: "http://127.0.0.1:1"}))
+	if own := p.disk().examine(); own.fault != nil || !own.database.isProven(own.log) {
+		t.Errorf("its bookmark does not fit (%v)", own.fault)
 	}
 }
 
@@ -314,15 +374,6 @@ func TestAnEarlierReleasesDiskHasABookmarkBeforeEtcdAppliesAnEntry(t *testing.T)
 	}
 }
 
-// A sound disk has the same bytes if the alarm stood since before the log, and refused both writes.
-func TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmThatWasNotThereSkipsNoWrite(t *testing.T) {
-	var verdict error
-	if kept := settledIn(100, false, "newest", "skipped", "lift"); kept != 1 {
-		verdict = fmt.Errorf("it goes on after entry %d of the log", kept)
-	}
-	knownbug.Shows(t, verdict)
-}
-
 // As after a way back to an earlier release, which keeps the key and ignores it.
 func TestABookmarkThatWasLeftBehindAppliesNoWriteTwice(t *testing.T) {
 	t.Parallel()
@@ -340,6 +391,7 @@ func TestABookmarkThatWasLeftBehindAppliesNoWriteTwice(t *testing.T) {
 	c.kill(p)
 
 	p.Unguarded = false
+	p.Config.TrustOldDisk = true
 	c.start(p)
 	c.awaitReady(p)
 	c.wantKept("unguarded", written)
