@@ -8,7 +8,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/version"
@@ -16,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -441,5 +444,36 @@ func TestOnlyEntriesAfterTheNewestRecordAreAppliedAgain(t *testing.T) {
 		if got := mayRepeat(&raftpb.Entry{Data: must(proto.Marshal(c.request))}, c.newest); got != c.again {
 			t.Errorf("%s: %v", name, got)
 		}
+	}
+}
+
+// A single member that found no fitting bookmark would need an operator.
+func TestThisReleasesDiskHasABookmarkWheneverItsMemberIsKilled(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := startCluster(t, 1)
+	p := c.members[0]
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for i := range 3 {
+		writers.Go(func() {
+			key := fmt.Sprint("k", i)
+			for backoff.Sleep(ctx, time.Millisecond) == nil {
+				_, _ = c.Commit(ctx, store.Txn{Then: []store.Op{store.Put(key, nil), store.Delete(store.Key(fmt.Sprint("k", (i+1)%3)))}})
+			}
+		})
+	}
+	writers.Go(func() { c.Announce(ctx, "leased", nil, 2*time.Second) })
+
+	// The kills fall into every part of a start, and into the work after it.
+	for i := range 30 {
+		time.Sleep(time.Duration(i*i) * time.Millisecond)
+		c.kill(p)
+		if own := p.disk().examine(); own.fault != nil || !own.database.isProven(own.log) {
+			t.Fatalf("after kill %d its bookmark does not fit (%v)", i, own.fault)
+		}
+		c.start(p)
 	}
 }
