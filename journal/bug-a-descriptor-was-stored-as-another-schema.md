@@ -33,3 +33,8 @@ pass by its own misprint. A look-up, and a read-only subject, still give the old
 Descriptors that lost their `rules` go the same way.
 
 **What it costs.** A real change from the nested type to the hidden one passes unchecked if the version before it is of an earlier release. Rows that name a misprint stay wrong; the broker logs the subject.
+
+## No more guessing
+
+That unchecked change was a wrong answer, and nothing in the text could tell it from a misprint. So all of the above about stored misprints is deleted: such a descriptor is an incompatible change like any other, and gets 409 with the reason.
+Its producers stop until an operator deletes the old version or relaxes the level. Rows stay as their schema says. Test: `TestADescriptorThatAnEarlierReleaseStoredAsAnotherSchemaIsAnIncompatibleChange`.

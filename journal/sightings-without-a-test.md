@@ -52,7 +52,6 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 - A broker's budgets add up to about 1.5 times its memory, though a mixed load at 512 and 1,024 MiB stayed within it.
 - In the work that is set aside, a lost zone took about 70 s, a capped link delayed everybody, and by reading an old broker that sleeps through an upgrade and a restore can give a stale end. Today's code may do the same.
 - A broker that was out of the routing for under two seconds [forgets that](bug-a-broker-removes-the-evidence-of-its-absence.md), if all the others also leave before it is back.
-- After `tarn limits free-schemas` has removed a schema, a broker serves it by its id until another request makes that broker read the registry again.
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
 - `tarn move` does not check that the copy has the hole maps of compacted files. The mark of a deleted topic is not certain to be stored, and a table with no root gets none.
 - Damage to both copies of the counter of producer ids, or to the generation and the horizon together, needs a restore. So does a damaged value that was written as a new revision.

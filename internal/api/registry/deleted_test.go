@@ -17,7 +17,7 @@ import (
 // eraseSubject registers a schema and deletes it permanently. statusFor asks for it as a new reader of a topic.
 func eraseSubject(t *testing.T, w *tabletest.World, subject string) (statusFor func(user, topic string) int) {
 	users := gatetest.New(t)
-	schemas := schema.New(schema.Config{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Logger: w.Logger, Secured: true})
+	schemas := schema.New(schema.Config{Catalog: w.Catalog, Cluster: w.Cluster, Store: w.Store, Topics: w.Topics, Logger: w.Logger, Secured: true})
 	routes := gate.New(gate.Config{Access: users.Registry})
 	Mount(routes, Config{Schemas: schemas, Logger: w.Logger})
 	registered, err := schemas.Register(t.Context(), subject, schema.Draft{Text: `"int"`})
@@ -62,7 +62,7 @@ func TestAReaderStillGetsThePermanentlyDeletedSchemaOfASharedSubject(t *testing.
 	}
 
 	// Freeing the schema gives back all of the subject's room.
-	schemas := schema.New(schema.Config{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Logger: w.Logger})
+	schemas := schema.New(schema.Config{Catalog: w.Catalog, Cluster: w.Cluster, Store: w.Store, Topics: w.Topics, Logger: w.Logger})
 	purge, err := schemas.PlanPurge(t.Context(), schema.Selection{})
 	w.Must(err)
 	w.Must(schemas.Purge(t.Context(), purge))

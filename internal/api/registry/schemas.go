@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -75,13 +76,20 @@ func textOf(q query) query {
 	}
 }
 
-func (h *handler) schemaOf(s *schema.Set, r *http.Request) (*schema.Schema, error) {
-	var found *schema.Schema
+// schemaNameOf returns the zero name for a path that has no valid one.
+func schemaNameOf(r *http.Request) shred.SchemaName {
 	if id, err := strconv.ParseInt(r.PathValue("id"), 10, 32); err == nil {
-		found = s.ByID(schema.ID(id))
-	} else if guid, err := uuid.Parse(r.PathValue("guid")); err == nil {
-		found = s.ByGUID(guid)
+		return shred.SchemaName{ID: int(id)}
 	}
+	if guid, err := uuid.Parse(r.PathValue("guid")); err == nil {
+		return shred.SchemaName{GUID: guid}
+	}
+	return shred.SchemaName{}
+}
+
+func (h *handler) schemaOf(s *schema.Set, r *http.Request) (*schema.Schema, error) {
+	name := schemaNameOf(r)
+	found := cmp.Or(s.ByID(schema.ID(name.ID)), s.ByGUID(name.GUID))
 	if found == nil || !h.readableID(s, r, found.ID) {
 		return nil, fmt.Errorf("%w: %s", schema.ErrNoSchema, r.PathValue("id")+r.PathValue("guid"))
 	}

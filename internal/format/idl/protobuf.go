@@ -30,36 +30,9 @@ const mainFile = "<schema>"
 // is what the Python and .NET serializers send.
 func (s *Schema) parseProtobuf(text string, references []shred.Reference) error {
 	if descriptor := decodeDescriptor(text); descriptor != nil {
-		if err := s.parseDescriptor(descriptor, references); err != nil {
-			return err
-		}
-		s.findMisprintWithoutRules(text, references)
-		return nil
+		return s.parseDescriptor(descriptor, references)
 	}
 	return s.parseSource(text, references)
-}
-
-// metaWithoutRules is the file that earlier releases had built in. They dropped the options that it lacks.
-var metaWithoutRules = shred.Reference{Name: "confluent/meta.proto", Text: `syntax = "proto3";
-	package confluent;
-	import "google/protobuf/descriptor.proto";
-	message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3; }
-	extend google.protobuf.FileOptions { Meta file_meta = 1088; }
-	extend google.protobuf.MessageOptions { Meta message_meta = 1088; }
-	extend google.protobuf.FieldOptions { Meta field_meta = 1088; }
-	extend google.protobuf.EnumOptions { Meta enum_meta = 1088; }
-	extend google.protobuf.EnumValueOptions { Meta enum_value_meta = 1088; }`}
-
-// findMisprintWithoutRules notes what those releases stored for a descriptor that has rules.
-func (s *Schema) findMisprintWithoutRules(descriptor string, references []shred.Reference) {
-	if s.Misprint != nil || !strings.Contains(s.Text, metaWithoutRules.Name) || !strings.Contains(s.Text, "rules") {
-		return
-	}
-	earlier := &Schema{Type: s.Type}
-	err := earlier.parseDescriptor(decodeDescriptor(descriptor), append([]shred.Reference{metaWithoutRules}, references...))
-	if err == nil && earlier.Text != s.Text {
-		s.Misprint = earlier
-	}
 }
 
 func (s *Schema) parseSource(text string, references []shred.Reference) error {
@@ -121,7 +94,6 @@ func (s *Schema) parseDescriptor(descriptor *descriptorpb.FileDescriptorProto, r
 			*s = *short
 			return nil
 		}
-		s.Misprint = short
 	}
 
 	full, err := printSource(meant, protoprint.Printer{Compact: true, ForceFullyQualifiedNames: true})

@@ -79,8 +79,4 @@ func TestADescriptorKeepsTheRulesOfAField(t *testing.T) {
 	if kept := parse(t, shred.Protobuf, descriptor).Text; !strings.Contains(kept, "positive") {
 		t.Errorf("it is kept as\n%s", kept)
 	}
-	// A producer that only looks its schema up must find what an earlier release kept.
-	if earlier := parse(t, shred.Protobuf, descriptor).Misprint; earlier == nil || strings.Contains(earlier.Text, "positive") {
-		t.Errorf("its misprint is %+v", earlier)
-	}
 }

@@ -31,9 +31,10 @@ func TestStoredFormatsDoNotChange(t *testing.T) {
 		schema := *must(r.Register(ctx, name, d)).Schema
 		schema.ID = 2
 		if name == "protobuf" {
+			schema.Verified = true // as format levels 4 and 5 stored it
 			pin(t, "verified.bin", schemaFormat, schema)
 			golden.Equal(t, "verified.bin", schema.encode())
-			schema.Verified = false // as earlier releases stored it
+			schema.Verified = false
 		}
 		pin(t, name+".bin", schemaFormat.At(1), schema)
 		golden.Equal(t, name+".bin", schema.encode())
@@ -54,7 +55,9 @@ func TestStoredFormatsDoNotChange(t *testing.T) {
 	subject.Mended = map[ID]ID{8: 9}
 	pin(t, "mended.bin", subjectFormat, subject)
 	golden.Equal(t, "mended.bin", subject.encode())
-	pin(t, "head.bin", headFormat, head{Changes: 2, Recent: []uint64{1 << 63, 5}})
+	pin(t, "head.bin", headFormat.At(1), head{Changes: 2, Recent: []uint64{1 << 63, 5}})
+	pin(t, "head-after-a-purge.bin", headFormat, head{Changes: 2, Recent: []uint64{1 << 63, 5}, Skipped: 9, FreedObjects: 3})
+	pin(t, "freed.bin", freedFormat, Freed{&schema, []Holder{{Subject: "orders-value", Topic: topic.ID{1}}, {Subject: "shop.Order"}}})
 }
 
 func FuzzASetThatDecodesCanBeUsed(f *testing.F) {
@@ -70,5 +73,20 @@ func FuzzASetThatDecodesCanBeUsed(f *testing.F) {
 		_, _ = grow(shred.Layout{}, s.tableSchemas("s", topic.ID{}), func(shred.Schema, error) {})
 		_, _, _ = s.register(t.Context(), "s", Draft{}, must(s.resolve(record("a"), Live)))
 		_, _, _ = s.deleteSubject("s", false, topic.ID{})
+	})
+}
+
+func FuzzAFreedSchemaThatDecodesCanBeUsed(f *testing.F) {
+	f.Add([]byte(`{"schema":{"id":1,"type":"AVRO","text":"\"int\"","references":[{"id":1}]},"holders":[{"subject":"s"}]}`))
+	f.Add([]byte(`{"schema":null}`))
+	r := New(newConfig())
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		freed, err := decodeFreed(1, freedFormat.End(append(freedFormat.Begin(nil), payload...), 0))
+		if err != nil {
+			return
+		}
+		if around, err := r.Around(ctx, new(Set), freed.Schema); err == nil {
+			_, _ = around.Parse(freed.Schema)
+		}
 	})
 }

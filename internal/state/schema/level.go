@@ -57,17 +57,11 @@ func (s *Set) compare(c candidate, with comparison) ([]string, error) {
 	if known {
 		return reasons, nil
 	}
-	id := with.version.ID
-	old, err := s.parseAsMeant(with.subject, id)
+	old, err := s.Parse(s.byID[with.version.ID])
 	if err != nil {
 		return nil, fmt.Errorf("version %d: %w", with.version.Number, err)
 	}
 	reasons = with.reasons(c.parsed, old)
-	// If the version may be a misprint, the candidate's own misprint is what it must agree with.
-	mayBeMisprint := !s.byID[id].Verified && s.Subject(with.subject).Mended[id] == 0
-	if len(reasons) > 0 && mayBeMisprint && c.parsed.Misprint != nil && len(with.reasons(c.parsed.Misprint, old)) == 0 {
-		reasons = nil
-	}
 	c.compared[with] = reasons
 	return reasons, nil
 }

@@ -69,7 +69,6 @@ func (s *Set) resolve(d Draft, upto State) (candidate, error) {
 	}
 	schema.Text = parsed.Text
 	schema.Metadata = d.Metadata
-	schema.Verified = schema.Type == shred.Protobuf
 	c := candidate{Schema: schema, parsed: parsed, bare: bareGUID(parsed, schema.References), compared: map[comparison][]string{}}
 	if len(envelope.JSON(d.Metadata)) > maxMetadataBytes {
 		return candidate{}, fmt.Errorf("%w: its metadata has more than %d bytes", shred.ErrInvalid, maxMetadataBytes)
@@ -205,24 +204,7 @@ func (s *Set) Find(subject string, d Draft, upto State) (Version, error) {
 	if v, ok := s.matchGUID(versions, c); ok {
 		return v, nil
 	}
-	// A producer that may not register has no other id to use.
-	if v, ok := s.matchMisprint(versions, c); ok {
-		return v, nil
-	}
 	return Version{}, fmt.Errorf("%w under %s", ErrNoSchema, subject)
-}
-
-// findExactly is Find among the live versions, without their misprints.
-func (s *Set) findExactly(subject string, d Draft) (Version, bool) {
-	versions := s.Subject(subject).Upto(Live)
-	if len(versions) == 0 {
-		return Version{}, false
-	}
-	c, err := s.resolve(d, Purged)
-	if err != nil {
-		return Version{}, false
-	}
-	return s.matchGUID(versions, c)
 }
 
 // matchGUID lets a candidate without metadata stand for a version with any, since a

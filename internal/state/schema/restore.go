@@ -34,7 +34,7 @@ func SkipIDs(items []catalog.Item, epochs int, reached ID) (op catalog.Op, first
 	h := s.head
 	beyond := max(int64(s.lastID)+int64(epochs)*restoreGap, int64(reached)+restoreGap)
 	h.Skipped = ID(min(beyond, math.MaxInt32-1))
-	return catalog.Put(headKey, headFormat.Marshal(h)), s.lastID + 1, h.Skipped, nil
+	return catalog.Put(headKey, h.encode()), s.lastID + 1, h.Skipped, nil
 }
 
 // Milestone returns the highest id that is given out or reserved, rounded down so far that it seldom

@@ -20,6 +20,8 @@ type edit struct {
 	schema  *Schema  // is new
 	removed []string // keys that are purged; such an edit has nothing else
 	skipTo  ID       // no new schema may get an id up to this
+
+	freedObjects int // in FreedFolder, once it has the schemas that are purged
 }
 
 func (e edit) ops() (ops []catalog.Op) {
@@ -93,11 +95,6 @@ func (s *Set) register(ctx context.Context, name string, d Draft, c candidate) (
 	if v, ok := s.matchGUID(wanted, c); ok {
 		return v, edit{}, nil
 	}
-	// Where no version can be added, the producers of a misprint keep its id.
-	misprint, isMisprinted := s.matchMisprint(subject.Upto(Live), c)
-	if isMisprinted && s.Mode(name) != ReadWrite && (d.ID <= 0 || d.ID == misprint.ID) {
-		return misprint, edit{}, nil
-	}
 	if err := s.checkWritable(name); err != nil {
 		return Version{}, edit{}, err
 	}
@@ -111,8 +108,6 @@ func (s *Set) register(ctx context.Context, name string, d Draft, c candidate) (
 	var err error
 	if s.Mode(name) == Import {
 		v, err = s.imported(subject, d, c, v)
-	} else if isMisprinted && d.ID <= 0 && d.Version <= 0 {
-		subject.noteMended(misprint.ID, v.ID) // its producers are at work already, so nothing is compared
 	} else {
 		err = s.admit(ctx, subject, d, c, v)
 	}

@@ -2,7 +2,7 @@
 // the rules for changing it. See docs/use/registry.md and docs/formats/registry.md.
 //
 // Stored events name their schema by id, and outlive any subject. So an id is
-// never reused, and deletion only changes subjects. Only an operator's Purge removes a schema.
+// never reused, and deletion only changes subjects. Only an operator's Purge takes a schema out of the catalog, into the bucket.
 package schema
 
 import (
@@ -60,7 +60,7 @@ type Schema struct {
 	Metadata   *Metadata   `json:"metadata,omitempty"`
 	User       string      `json:"user,omitempty"` // who registered it first
 
-	// Verified says that a Protobuf schema cannot be a misprint: see misprint.go.
+	// Verified was set on Protobuf schemas at format levels 4 and 5. Nothing reads it.
 	Verified bool `json:"verified,omitempty"`
 
 	// These are set when the schema is read from the catalog.
@@ -107,7 +107,7 @@ type Subject struct {
 	// before the Versions that have its Number or a higher one.
 	Erased []Version `json:"erased,omitempty"`
 
-	// Mended has, for each version that has turned out to be a misprint, the id of the schema that was meant.
+	// Mended was written at format levels 4 and 5. Nothing reads it.
 	Mended map[ID]ID `json:"mended,omitempty"`
 }
 

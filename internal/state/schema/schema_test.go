@@ -33,7 +33,7 @@ func newConfig() Config { return join(catalog.NewMemory(), objstore.NewMemory())
 func join(cat catalog.Catalog, store objstore.Store) Config {
 	log := slog.New(slog.DiscardHandler)
 	member := must(cluster.Join(ctx, cat, store))
-	return Config{Catalog: cat, Cluster: member, Topics: must(topic.Open(ctx, cat, member, log)), Logger: log}
+	return Config{Catalog: cat, Cluster: member, Store: store, Topics: must(topic.Open(ctx, cat, member, log)), Logger: log}
 }
 
 // record returns a schema of int fields. A name that ends in "?" has a default.

@@ -56,9 +56,8 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	layout.ForeignKeys = foreignKeys
 	layout.Aliases = s.aliases(layout, sighted)
 	layout = r.withKeys(s, topicName, owner, layout, old.Version+1)
-	layout = layout.WithMisprints(s.misprints(layout, topicName+valueSuffix), old.Version+1)
 	isNewKey := func(k shred.KeySchema) bool { return layout.KnowsKey(k.ID) && !old.KnowsKey(k.ID) }
-	hasGrown := len(layout.Aliases) > len(old.Aliases) || slices.ContainsFunc(layout.Keys, isNewKey) || len(layout.Misprints) > len(old.Misprints)
+	hasGrown := len(layout.Aliases) > len(old.Aliases) || slices.ContainsFunc(layout.Keys, isNewKey)
 	hasOtherForeign := !slices.Equal(layout.Foreign, old.Foreign) || len(foreignKeys) > len(old.ForeignKeys)
 	if hasGrown || hasOtherForeign {
 		layout.Version = max(layout.Version, old.Version+1)
@@ -358,16 +357,20 @@ func (r *Registry) owner(ctx context.Context, subject string) (topic.ID, error) 
 	if err := r.cfg.Topics.Sync(ctx); err != nil {
 		return topic.ID{}, err
 	}
+	return ownerAmong(r.cfg.Topics.Current(), subject), nil
+}
+
+func ownerAmong(topics *topic.Set, subject string) topic.ID {
 	names := []string{subject, subject[:max(strings.LastIndexByte(subject, '-'), 0)]}
 	if namesATopic(subject) {
 		names = names[1:]
 	}
 	for _, name := range names {
-		if t := r.cfg.Topics.Current().ByName(name); t != nil {
-			return t.ID, nil
+		if t := topics.ByName(name); t != nil {
+			return t.ID
 		}
 	}
-	return topic.ID{}, nil
+	return topic.ID{}
 }
 
 // checkValues refuses a schema for a topic's values that its table's parser finds invalid,
