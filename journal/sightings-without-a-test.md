@@ -45,7 +45,7 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 - A user who is granted `__consumer_offsets` by name sees all groups' and topics' names, as on Kafka. A client that makes its connections look slow bears on avoiding a broker.
 - A restore from an old file only salvages the unfolded events of newer topics and partitions, and calls compacted offsets lost. With a very short grace period it [might take a claim that was cut](bug-restore-from-an-old-file-loses-the-tail.md).
 - An idle cluster notices lost backups only after five minutes, and `tarn check` does not report them.
-- A gRPC proxy before an outside etcd can hide a quick put-back. A group's generation can repeat after a put-back.
+- A group's generation can repeat after a put-back.
 - One broker that is cut off from its peers delays everybody by seconds. A damaged entry stops an upgrade inside its pause.
 - Deleted rows stay in SQL for hours in a table of terabytes. Above 85% of the catalog's quota, DeleteRecords is refused.
 - A slow consumer that reconnects for every fetch may never get a partition's backlog.
@@ -55,7 +55,7 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
 - `tarn move` does not check that the copy has the hole maps of compacted files. The mark of a deleted topic is not certain to be stored, and a table with no root gets none.
 - Damage to both copies of the counter of producer ids, or to the generation and the horizon together, needs a restore. So does a damaged value that was written as a new revision.
-- `tarn user delete` of oneself leaves one's ACLs, and says so. `tarn consume --from=-0` prints everything.
+- `tarn user delete` of oneself leaves one's ACLs, and says so.
 - By reading, two seconds of other brokers' writes turn off the check of disputed routing for ten minutes, and a Spark stream with `availableNow` cannot restart once its first snapshot has expired.
 - After a restore from a file, inferred columns lose their names until a backfill. With a catalog that takes 0.7 s, some zones mostly get `NOT_LEADER_OR_FOLLOWER`.
 - On Amazon, segments' names cannot spread over S3's partitions, and the sweep lists all tables in one stream. The store's address for the vote on time is wrong in China. A load of a table ignores `snapshots=refs`.

@@ -53,6 +53,9 @@ func (f importFlags) outside(log *slog.Logger, node *certs.Source) (*member.Impo
 }
 
 func (c *catalogCmd) Run(ctx context.Context, log *slog.Logger) error {
+	if err := c.refusePlain(c.ImportEtcd...); err != nil {
+		return err
+	}
 	defer heap.AllowGarbage(192 << 20)()
 	heap.UseHugePages(1 << 30)
 	adm, source, err := c.secure(log, "catalog", c.Admin, c.Listen, cmp.Or(c.PeerListen, c.Members[c.Name], c.Listen))

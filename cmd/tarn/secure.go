@@ -22,7 +22,7 @@ type secureFlags struct {
 	// Lets a cluster span machines without certificates, and saves what TLS costs: 39,900 events a core-second for
 	// 33,800. Off because whoever reaches a port can destroy everything. Turn it on only in a network that nobody else
 	// is in, as for a benchmark. See journal/tls.md.
-	Insecure bool `group:"Security" help:"Let ports beyond loopback go without TLS and credentials. Whoever can reach them can then read and destroy everything."`
+	Insecure bool `group:"Security" help:"Let ports beyond loopback go without TLS and credentials, and a secured node use http:// there. Whoever is in that network can then read and destroy everything."`
 }
 
 // secure comes before a node listens anywhere. It refuses ports that would be
