@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"strings"
 	"testing"
 
@@ -14,7 +15,10 @@ import (
 func parse(t *testing.T, args ...string) (*cli, *kong.Context) {
 	t.Helper()
 	for _, variable := range []string{"TARN_S3_BUCKET", "TARN_S3_ENDPOINT", "TARN_TLS_CERT", "TARN_STS_ENDPOINT"} {
-		t.Setenv(variable, "")
+		t.Setenv(variable, "") // so that it is put back
+		if err := os.Unsetenv(variable); err != nil {
+			t.Fatal(err)
+		}
 	}
 	flags := new(cli)
 	parsed, err := kong.Must(flags).Parse(args)
@@ -51,17 +55,13 @@ func TestOnlyAStoreOfOnesOwnHasADefaultBucket(t *testing.T) {
 	}
 }
 
-// Each command also names a file that is absent. Without the guard it would fail on that, and still open no socket.
+// Each command also names a file that is absent. Without the guard it would fail on that, and still dial nothing.
 func TestNothingStartsWithoutABucket(t *testing.T) {
 	absent := t.TempDir() + "/absent"
-	node := []string{"--tls-cert", absent, "--tls-key", absent, "--tls-ca", absent}
-	tool := []string{"--s3-ca", absent, "--catalog", "127.0.0.1:1", "--catalog-ca", absent}
-	for _, args := range [][]string{
-		append([]string{"broker", "--id=0"}, node...), append([]string{"compactor"}, node...),
-		append([]string{"restore"}, tool...), append([]string{"upgrade"}, tool...), append([]string{"check", "--depth=files"}, tool...),
-	} {
-		if err := run(t, args...); !errors.Is(err, errNoBucket) {
-			t.Errorf("%s ends with %v", args[0], err)
+	for _, command := range []string{"broker --id=0 --admin=127.0.0.1:0", "compactor --admin=127.0.0.1:0", "restore", "upgrade", "check --depth=files"} {
+		err := run(t, append(strings.Fields(command), "--s3-ca", absent, "--catalog", "127.0.0.1:1", "--catalog-ca", absent)...)
+		if !errors.Is(err, errNoBucket) {
+			t.Errorf("%s ends with %v", command, err)
 		}
 	}
 }
