@@ -28,7 +28,8 @@ So `live` and the table still agree under every name that is shown, and nothing 
 - **Defaults are compared by value,** by walking them into cells. Every version declares them again, so comparing plans would have made each registration a backfill.
 - **Rows of another format** get declared defaults, and no Protobuf zeros: a zero would change `avg` of old JSON for a field that nobody gave a default. JSON gets them in the walk, since cells cannot tell an absent member from a null.
 - **Stray JSON** is an error of its row, however often it comes. The count that moved a name to text is gone: text gave `9` for the largest of 9 and 100. An id is never added up, so it moves at the first value.
-- **Text takes a name only if the newest type is text,** a union, a time or an id. No decoder makes text of an older number either, but a query that is written for a string is not misled by one, and ids that become strings are common.
+- **Text takes a name only if the newest type is text,** a time, or an id that began as plain JSON. No decoder makes text of an older number either, but a query that is written for a string is not misled by one, and ids that become strings are common.
+- **A field that becomes a union** shows its older values in their branch. The first version kept the text that earlier releases gave, but `max` over that is the same wrong `9`. The copy is one level deeper, so a fill says at which levels that begins.
 - **An integer that a double would round** is an error in plain JSON, like any stray. Under a schema that allows it, an error would make a sum of valid rows short, so the name moves to a long if that is the newest type and holds all values, and is otherwise withheld. Only Avro's own promotion rounds.
 - **A value without an id** follows only a setting. That has times in it, because a backfill would otherwise read old rows by the producer's next schema. Keeping the times in the layout instead was not built: they would be those at which a compactor noticed, and a mistake could not be corrected.
 - **A survey notes every registered id,** not 64. Other topics' schemas cost no parsing, so they can crowd out nothing. Past 512 KiB of shared schemas that fit none of their values, rows still get `unknown schema id`.

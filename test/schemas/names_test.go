@@ -62,7 +62,7 @@ var changes = []change{
 	},
 	{
 		"either", []step{avroStep(`{"name":"id","type":"int"}`, "\x22")}, []step{avroStep(`{"name":"id","type":["int","string"]}`, "\x02\x08A-18")},
-		"id", []string{"17", "A-18"},
+		"id.int, id.string", []string{"17,", ",A-18"},
 	},
 	{
 		"defaulted", []step{avroStep(`{"name":"id","type":"int"}`, "\x02")},

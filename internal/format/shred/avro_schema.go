@@ -105,6 +105,7 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 		namespace = name[:max(dot, 0)]
 		t.Name = name[dot+1:]
 		t.fullName = name
+		t.typeName = name
 		w.named[name] = &t
 	}
 	if n.Name != "" && w.declares {

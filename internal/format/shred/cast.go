@@ -76,7 +76,8 @@ func addCast(to *column.Vector, rep uint8, from *column.Vector, value int, f *Fi
 
 // copyAsText gives a string column the text of each of the row's instances of a field. That of a
 // struct, a list or a map is JSON, and that of a union is its branch's.
-func (s *Shredder) copyAsText(to *column.Vector, from *field, symbols map[string]string) {
+func (s *Shredder) copyAsText(to *column.Vector, f *fill) {
+	from := f.source
 	p := cellPrinter{vectors: s.vectors, lo: from.node.Lo, room: maxTextBytes}
 	for leaf := from.node.Lo; leaf < from.node.Hi; leaf++ {
 		p.at = append(p.at, lastRow(&s.vectors[leaf]))
@@ -87,11 +88,11 @@ func (s *Shredder) copyAsText(to *column.Vector, from *field, symbols map[string
 		p.value(from, true)
 		s.scratch = p.out
 		p.room -= len(p.out)
-		l.def -= from.node.Def - to.Leaf.Def // they differ only for a Branch
-		symbol, isRecoded := symbols[string(p.out)]
+		l.def = f.level(l.def)
+		symbol, isRecoded := f.Symbols[string(p.out)]
 		switch {
 		case l.def < to.Leaf.Def:
-			to.AddLevels(l.rep, l.def)
+			s.addAbsent(to, l, f)
 		case p.room < 0:
 			to.AddLevels(l.rep, l.def-1)
 			s.noteLack(from.path, "too long as text")

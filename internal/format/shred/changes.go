@@ -12,7 +12,8 @@ import (
 
 // key is the same for Fills that differ only in their Plans.
 func (f Fill) key() string {
-	return fmt.Sprintf("%d %d %t %d %t %q %d %t %x %d %d %s", f.Column, f.From, f.Cast, f.Factor, f.Exact, f.Symbols, f.Branch, f.Lowers, f.Default, f.DefaultOf, f.DeclaredIn, f.Text)
+	return fmt.Sprintf("%d %d %t %d %t %q %d %t %x %d %d %s %v %t",
+		f.Column, f.From, f.Cast, f.Factor, f.Exact, f.Symbols, f.Branch, f.Lowers, f.Default, f.DefaultOf, f.DeclaredIn, f.Text, f.Wraps, f.OrDefault)
 }
 
 // An effect is what a Fill does to one column.
@@ -27,7 +28,7 @@ func (l Layout) effects(plans int) map[effect][]int {
 	effects := map[effect][]int{}
 	speller := newSpeller(l)
 	for _, f := range l.Fills {
-		if f.From == 0 && f.Text == "" && uint(f.DefaultOf) < uint(len(l.Plans)) {
+		if (f.From == 0 || f.OrDefault) && f.Text == "" && uint(f.DefaultOf) < uint(len(l.Plans)) {
 			declared := f.DeclaredIn
 			if declared == 0 {
 				declared = f.Column

@@ -43,6 +43,8 @@ type donor struct {
 	symbols map[string]string
 	// isInteger says that it is an enum or a boolean, and that the reader takes it for its number.
 	isInteger bool
+	// absent is the reader's field, if that has a default where this one is absent and null.
+	absent *member
 	// defaultOf is the plan that declares it, if it is lent.
 	defaultOf int
 }
@@ -184,15 +186,21 @@ func (r *relater) isTextForOtherType(g *group, holder int) bool {
 	newest := g.donors[len(g.donors)-1]
 	f := inText(newest)
 	isGuess := newest.plan == inferredPlan || f.Adopted || f.Allows == column.String
-	if isGuess || f.Kind == column.String || f.Wire == wireUnion || isTime(f.Kind) || isAnyNumber(f.Kind) && isIDName(g.name) {
+	if isGuess || f.Kind == column.String || isTime(f.Kind) {
+		return false
+	}
+
+	// Nobody adds up ids, so one moves to text if it began as plain JSON, or if a double would round it.
+	isID := isAnyNumber(f.Kind) && isIDName(g.name)
+	if isID && g.donors[0].plan == inferredPlan {
 		return false
 	}
 
 	// Another type of event may give the name any type, and wide decimals are always digits.
-	isExcused := f.Kind == column.Decimal
+	isExcused := isID || f.Kind == column.Decimal
 	for _, s := range g.donors {
 		other := inText(s)
-		isAlike := other.Kind == f.Kind && other.Wire != wireUnion || isAnyNumber(other.Kind) && isAnyNumber(f.Kind) || formOf(other) == formNull
+		isAlike := other.Kind == f.Kind && (other.Wire == wireUnion) == (f.Wire == wireUnion) || isAnyNumber(other.Kind) && isAnyNumber(f.Kind) || formOf(other) == formNull
 		if !isAlike && r.reads(newest.in, s.in) {
 			return true
 		}
@@ -212,7 +220,7 @@ func (r *relater) mayKeep(g *group, was, next int) bool {
 	}
 	// An older Protobuf row may have the new version's field among its leftovers, and no error that says so.
 	hasProtobuf := slices.ContainsFunc(g.donors, func(s donor) bool { return r.languageOf(s.plan) == Protobuf })
-	return !hasProtobuf && !r.old.isOutdated() && !r.drifted[was]
+	return !hasProtobuf && len(g.defaults) == 0 && !r.old.isOutdated() && !r.drifted[was]
 }
 
 // holderFor returns the column that can have all of g's values, or 0. It prefers the present one, and then the newest.
@@ -318,7 +326,7 @@ func (g *group) hasOnlyItsField(id int) bool {
 	isShown := map[*Field]bool{}
 	for _, s := range g.donors {
 		if !s.lent {
-			isShown[s.stored] = s.symbols == nil
+			isShown[s.stored] = s.symbols == nil && s.absent == nil
 		}
 	}
 	return !slices.ContainsFunc(g.natives, func(m *member) bool { return m.stored.Column == id && !isShown[m.stored] })

@@ -63,6 +63,8 @@ func (r *relater) feed(to *column.Node, donors []donor, isHolder bool) {
 	for _, s := range donors {
 		isEchoed := r.languageOf(s.plan) == JSON && !s.lent
 		switch {
+		case isHolder && to.Kind == column.Struct && isBareValue(s, donors[len(donors)-1]):
+			fed = append(fed, r.wrapInto(to, s, donors[len(donors)-1])...)
 		case s.stored.Column == to.ID, isEchoed, r.copyInto(to, s, donors, isHolder):
 			fed = append(fed, s)
 		case isHolder && formOf(s.stored.value()) != formNull:
@@ -98,7 +100,7 @@ func (r *relater) descend(to *column.Node, donors []donor, isHolder bool) {
 // copyInto adds the Fill that gives one plan's rows a donor's values in another column, and reports whether there can be one.
 func (r *relater) copyInto(to *column.Node, s donor, all []donor, isHolder bool) bool {
 	from := r.tree.Node(s.stored.Column)
-	f := Fill{Column: to.ID, From: from.ID, Plans: []int{s.plan}, Branch: s.branch, Lowers: s.lowers}
+	f := Fill{Column: to.ID, From: from.ID, Plans: []int{s.plan}, Branch: s.branch, Lowers: s.lowers, Wraps: s.wraps}
 	isCopy := converts(to.Column, from.Column)
 	if formOf(s.stored.value()) == formNull || s.plan == inferredPlan || !isHolder && !isCopy {
 		return false
@@ -114,20 +116,39 @@ func (r *relater) copyInto(to *column.Node, s donor, all []donor, isHolder bool)
 		if !from.Nested() {
 			f.Symbols = s.symbols
 		}
+		if s.absent != nil && !r.describeDefault(&f, to, s.absent) {
+			return false
+		}
 		f.Cast = !isCopy || f.Exact || f.Symbols != nil
 	}
 
 	// A Shredder leaves out a Fill that fails these checks.
 	checked := fill{Fill: &f, to: to, from: from, branch: typedNode(r.tree, s.branch), source: new(field)}
 	isSound := !f.Cast || checked.castsSoundly()
-	if s.branch != 0 {
+	if s.isShifted() {
 		isSound = checked.shiftsSoundly()
 	}
-	if !isSound || s.branch == 0 && !r.origins[s.plan].admitCast(to, from) {
+	if !isSound || !s.isShifted() && !r.origins[s.plan].admitCast(to, from) {
 		return false
 	}
 	r.added = append(r.added, f)
 	return true
+}
+
+// describeDefault has a copy give a Protobuf field's default where it finds a null, and reports whether it can.
+func (r *relater) describeDefault(f *Fill, to *column.Node, declared *member) bool {
+	own := typedNode(r.tree, declared.stored.Column)
+	if own == nil || to.Nested() {
+		return false
+	}
+	f.OrDefault = true
+	if declared.stored.movedTo(own, to) != nil {
+		f.DefaultOf = declared.plan
+		f.DeclaredIn = own.ID
+		return true
+	}
+	f.Text = r.speller.spell(declared.stored, r.layout.Plans[declared.plan], nil)
+	return takesText(to, f.Text)
 }
 
 // defaultInto gives one plan's rows a default. It reports true if that is in its field's own column, and so is a donor like any other.
@@ -138,9 +159,9 @@ func (r *relater) defaultInto(holder *column.Node, d donor) (isDonor bool) {
 		r.lacking = append(r.lacking, holder.ID)
 		return false
 	}
-	f := Fill{Column: holder.ID, Plans: []int{d.plan}, Default: value, DefaultOf: d.defaultOf, Branch: d.branch, Lowers: d.lowers}
+	f := Fill{Column: holder.ID, Plans: []int{d.plan}, Default: value, DefaultOf: d.defaultOf, Branch: d.branch, Lowers: d.lowers, Wraps: d.wraps}
 	admits := func(to *column.Node, declared *Field) bool {
-		if d.plan == inferredPlan || d.branch != 0 {
+		if d.plan == inferredPlan || d.isShifted() {
 			return to.ID == holder.ID
 		}
 		return to.Parent.ID == holder.Parent.ID && r.origins[d.plan].admitDefault(to, to.Parent, declared)
@@ -156,7 +177,7 @@ func (r *relater) defaultInto(holder *column.Node, d donor) (isDonor bool) {
 	case moved != nil && admits(holder, moved):
 		f.DeclaredIn = own.ID
 	default:
-		f = Fill{Column: holder.ID, Plans: f.Plans, Branch: f.Branch, Lowers: f.Lowers}
+		f = Fill{Column: holder.ID, Plans: f.Plans, Branch: f.Branch, Lowers: f.Lowers, Wraps: f.Wraps}
 		f.Text = r.speller.spell(d.stored, r.layout.Plans[d.defaultOf], value)
 		if !takesText(holder, f.Text) || !admits(holder, jsonFieldFor(holder)) {
 			r.lacking = append(r.lacking, holder.ID)

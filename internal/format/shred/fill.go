@@ -38,6 +38,12 @@ type Fill struct {
 	// Lowers says that it is Column which lies in the Branch, or is that.
 	Lowers bool `json:"lowers,omitempty"`
 
+	// Wraps has the definition level of each value on the way to From that is a branch of a union on the way to
+	// Column, and so is one level deeper there. A zero only marks a Fill as one within such a branch: see unions.go.
+	Wraps []int `json:"wraps,omitempty"`
+	// OrDefault says that where From is null, Column gets the default below.
+	OrDefault bool `json:"or_default,omitempty"`
+
 	// Without From, Default is a value in Avro's encoding, of the type that Column has in plan DefaultOf.
 	// If that is a Protobuf plan there is none, and the column gets what its field has there when it is absent.
 	Default   []byte `json:"default,omitempty"`
@@ -200,7 +206,7 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 				known[p] = originsOf(l.Plans[p].Root)
 			}
 			switch {
-			case f.branch != nil:
+			case f.branch != nil || f.Wraps != nil:
 				shifted := *f
 				if f.from != nil {
 					shifted.source = findIn(f.from, roots[p:p+1], roots)
@@ -219,7 +225,7 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 			case f.from != nil && known[p].admitCopy(f.to, f.from):
 				completions[p].add(f)
 				f.watchSource(roots[p])
-			case f.declared != nil && known[p].admitDefault(f.to, f.to.Parent, &f.declared.Field):
+			case f.From == 0 && f.declared != nil && known[p].admitDefault(f.to, f.to.Parent, &f.declared.Field):
 				completions[p].add(f)
 			}
 		}
@@ -237,7 +243,7 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 // compileDefault sets f.declared if f gives a default, and suits its column.
 func (s *Shredder) compileDefault(f *fill, l Layout, roots []*field) {
 	switch {
-	case f.to == nil || f.From != 0:
+	case f.to == nil || f.From != 0 && !f.OrDefault:
 	case f.Text != "":
 		f.declared, _ = s.compile(jsonFieldFor(f.to), f.to, f.to.Name)
 	case uint(f.DefaultOf) < uint(len(roots)) && l.Plans[f.DefaultOf].Type != JSON:
@@ -343,16 +349,16 @@ func (s *Shredder) complete(c completion) {
 		case s.overBound, f.branch != nil && !f.Lowers && !s.hasBranch(f.branch):
 		case f.to == f.branch:
 			s.openBranch(f.branch)
-		case f.declared != nil:
+		case f.from == nil:
 			s.fillDefault(f)
 		case f.Cast && f.to.Kind == column.String:
-			s.copyAsText(&s.vectors[f.to.Lo], f.source, f.Symbols)
+			s.copyAsText(&s.vectors[f.to.Lo], f)
 		case f.to.Nested():
-			s.copyInstances(f.to, f.from)
+			s.copyInstances(f)
 		case f.from.Nested():
-			s.markInstances(&s.vectors[f.to.Lo], f.from)
+			s.markInstances(&s.vectors[f.to.Lo], f)
 		default:
-			heldAll := s.copyCells(&s.vectors[f.to.Lo], &s.vectors[f.from.Lo], f.Fill)
+			heldAll := s.copyCells(&s.vectors[f.to.Lo], &s.vectors[f.from.Lo], f)
 			if !heldAll && f.Cast {
 				s.noteLack(f.source.path, "out of the range of its latest type")
 			}
@@ -408,54 +414,56 @@ func (s *Shredder) instances(n *column.Node, limit levels) []levels {
 }
 
 // copyInstances gives a nested column the instances, elements and keys of another, and nulls in them.
-func (s *Shredder) copyInstances(to, from *column.Node) {
+func (s *Shredder) copyInstances(f *fill) {
+	to, from := f.to, f.from
 	limit := levels{from.Rep, from.Def}
-	if from.Kind == column.List || from.Kind == column.Map {
+	if to.Kind == column.List || to.Kind == column.Map {
 		limit = levels{from.Rep + 1, from.Def + 1}
 	}
 	instances := s.instances(from, limit)
 	for leaf := to.Lo; leaf < to.Hi; leaf++ {
 		v := &s.vectors[leaf]
 		if to.Kind == column.Map && leaf == to.Lo {
-			s.copyCells(v, &s.vectors[from.Lo], new(Fill))
+			s.copyCells(v, &s.vectors[from.Lo], &fill{Fill: &Fill{Wraps: f.Wraps}, to: to, from: from})
 			continue
 		}
 		v.Undo(0)
 		for _, l := range instances {
-			v.AddLevels(l.rep, l.def-(from.Def-to.Def))
+			v.AddLevels(l.rep, f.level(l.def))
 		}
 	}
 	s.charge(nil, len(instances)*(to.Hi-to.Lo))
 }
 
 // markInstances makes the boolean of a record without fields true for each instance of a struct.
-func (s *Shredder) markInstances(to *column.Vector, from *column.Node) {
+func (s *Shredder) markInstances(to *column.Vector, f *fill) {
+	from := f.from
 	instances := s.instances(from, levels{from.Rep, from.Def})
 	to.Undo(0)
 	for _, l := range instances {
 		if l.def == from.Def {
 			to.AddNumber(l.rep, 1)
 		} else {
-			to.AddLevels(l.rep, l.def-(from.Def-to.Leaf.Def))
+			to.AddLevels(l.rep, f.level(l.def))
 		}
 	}
 	s.charge(nil, len(instances))
 }
 
 // copyCells gives a leaf the row's cells of another. One that it cannot hold is null.
-func (s *Shredder) copyCells(to, from *column.Vector, f *Fill) (heldAll bool) {
+func (s *Shredder) copyCells(to, from *column.Vector, f *fill) (heldAll bool) {
 	heldAll = true
 	to.Undo(0)
 	start, bytesBefore := lastRow(from), len(to.Bytes)
 	value := start.Value
 	for entry := start.Entry; entry < len(from.Def); entry++ {
 		l := levelsAt(from, entry)
-		l.def -= from.Leaf.Def - to.Leaf.Def // they differ only for a Branch
+		l.def = f.level(l.def)
 		if l.def < to.Leaf.Def {
-			to.AddLevels(l.rep, l.def)
+			s.addAbsent(to, l, f)
 			continue
 		}
-		if !addCast(to, l.rep, from, value, f) {
+		if !addCast(to, l.rep, from, value, f.Fill) {
 			to.AddLevels(l.rep, l.def-1)
 			heldAll = false
 		}
@@ -463,6 +471,26 @@ func (s *Shredder) copyCells(to, from *column.Vector, f *Fill) (heldAll bool) {
 	}
 	s.charge(nil, len(from.Def)-start.Entry+(len(to.Bytes)-bytesBefore)/echoBytesPerEntry)
 	return heldAll
+}
+
+// level returns the definition level in f's column for one in the column that it copies.
+func (f *fill) level(def uint8) uint8 {
+	shifted := def + f.to.Def - f.from.Def
+	for _, wrapped := range f.Wraps {
+		if int(def) < wrapped {
+			shifted--
+		}
+	}
+	return shifted
+}
+
+// addAbsent adds an entry for which f has no value to copy.
+func (s *Shredder) addAbsent(to *column.Vector, l levels, f *fill) {
+	if f.OrDefault && f.declared != nil && l.def == to.Leaf.Def-1 && !s.broken {
+		s.charge(nil, s.walkDefault(f, l.rep))
+		return
+	}
+	to.AddLevels(l.rep, l.def)
 }
 
 func addConverted(to *column.Vector, rep uint8, from *column.Vector, value int) (fits bool) {
@@ -531,24 +559,36 @@ func (s *Shredder) walkDefault(f *fill, rep uint8) int {
 	return cost
 }
 
-// shiftsSoundly checks what a Fill with a Branch relies on, because a Layout is read from storage.
+// shiftsSoundly checks what a Fill with a Branch or with Wraps relies on, because a Layout is read from storage.
 func (f *fill) shiftsSoundly() bool {
-	contains := func(n *column.Node) bool { return f.branch.Lo <= n.Lo && n.Hi <= f.branch.Hi }
-	switch {
-	case f.branch.Rep != 0 || f.branch.Kind != column.Struct || f.Lowers && !contains(f.to):
-		return false
-	case f.from == nil:
-		return f.Lowers && f.to == f.branch || f.declared != nil && f.to.Parent.Kind == column.Struct
-	case f.to.Rep != f.from.Rep || f.Cast && (f.source == nil || !f.castsSoundly()):
-		return false
-	case !f.Cast && !converts(f.to.Column, f.from.Column):
-		return false
-	case f.to.Def == f.from.Def: // within a default
-		return true
-	case f.Lowers:
-		return f.from.Def+f.branch.Def == f.to.Def
+	branchLevels := 0
+	if f.branch != nil {
+		contains := func(n *column.Node) bool { return n != nil && f.branch.Lo <= n.Lo && n.Hi <= f.branch.Hi }
+		switch {
+		case f.branch.Rep != 0 || f.branch.Kind != column.Struct || f.Lowers && !contains(f.to):
+			return false
+		case f.Lowers && f.to == f.branch:
+			return f.from == nil
+		case f.Lowers && !contains(f.from):
+			branchLevels = int(f.branch.Def)
+		case !f.Lowers && contains(f.from):
+			branchLevels = -int(f.branch.Def)
+		}
 	}
-	return contains(f.from) && f.to.Def+f.branch.Def == f.from.Def
+	if f.from == nil {
+		return f.From == 0 && f.declared != nil && f.to.Parent.Kind == column.Struct
+	}
+
+	wraps := 0
+	for _, wrapped := range f.Wraps {
+		if wrapped < 0 || wrapped > int(f.from.Def) {
+			return false
+		}
+		wraps += min(wrapped, 1)
+	}
+	isUnion := f.Wraps != nil && f.to.Kind == column.Struct // it takes only the instances
+	suits := f.Cast && f.source != nil && f.castsSoundly() || !f.Cast && (isUnion || converts(f.to.Column, f.from.Column))
+	return suits && f.to.Rep == f.from.Rep && int(f.to.Def) == int(f.from.Def)+branchLevels+wraps
 }
 
 // hasBranch reports whether the row that was just walked is of some branch of its union.

@@ -188,7 +188,8 @@ type Field struct {
 	// These are set only for Relate. fallback is the default of an Avro enum.
 	declared *declaration
 	fallback string
-	isChosen bool // see echoWithin
+	typeName string // of a named Avro type, in full
+	isChosen bool   // see echoWithin
 
 	// borrowed is set only on a Shredder's copies: the value's own schema does not ask for this field.
 	borrowed bool

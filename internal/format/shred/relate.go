@@ -308,6 +308,7 @@ type occurrence struct {
 	// These are for its Fills, if it is a bare record that is shown as a union's branch, or the reverse.
 	branch int
 	lowers bool
+	wraps  []int // likewise, if it lies in a value that is shown as a branch of a union
 	// echo takes its values, if it is JSON and is shown in a column that no plan for JSON has.
 	echo *Field
 
@@ -315,6 +316,9 @@ type occurrence struct {
 	message string
 	path    []int32
 }
+
+// isShifted reports whether o lies at another depth than the columns that show it.
+func (o occurrence) isShifted() bool { return o.branch != 0 || o.wraps != nil }
 
 // members returns those of a struct, a union, a list or a map.
 func (o occurrence) members() (members []occurrence) {

@@ -1,6 +1,7 @@
 package shred
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,7 +67,7 @@ func (r *relater) newVersions(target *column.Node, parents []occurrence) (versio
 func (r *relater) newVersion(target *column.Node, o occurrence) *version {
 	v := &version{
 		occurrence: o, language: r.languageOf(o.plan), isUnion: o.stored.value().Wire == wireUnion,
-		isNative: !o.lent && o.branch == 0 && o.stored.Column == target.ID,
+		isNative: !o.lent && !o.isShifted() && o.stored.Column == target.ID,
 		byName:   map[string]*member{}, byKey: map[string]*member{}, byNumber: map[int32]*member{}, takers: map[string][]*member{},
 	}
 	for _, field := range o.members() {
@@ -224,6 +225,8 @@ func (r *relater) read(f *member, writer *version) reading {
 func readByNumber(f *member, writer *version) reading {
 	m := writer.byNumber[f.stored.Number]
 	switch {
+	case m != nil && m.stored.Implicit && f.stored.Implicit && !bytes.Equal(m.stored.Default, f.stored.Default):
+		return reading{doubtful: []*member{m}} // no cell tells whether it was absent, and so has the other default
 	case m != nil && (m.lineage == f.lineage || m.stored.Name == f.stored.Name || writer.lent):
 		return reading{from: m}
 	case m != nil && encodingOf(m.stored) == encodingOf(f.stored):
@@ -450,7 +453,8 @@ func (r *relater) successorIn(later *version, readers []*member, successors map[
 				continue
 			}
 			got := r.read(m, f.in)
-			isAmongSeveral := later.language != Protobuf && slices.Contains(got.doubtful, f)
+			isReused := later.language == Protobuf && later.family == f.family
+			isAmongSeveral := !isReused && slices.Contains(got.doubtful, f)
 			isTakenBack := slices.Contains(f.aliases, m.stored.Name) && r.schemaIDOf(f.plan) > r.schemaIDOf(later.plan)
 			if got.from == f || isAmongSeveral || isTakenBack {
 				found = m
@@ -468,6 +472,9 @@ func (r *relater) addReading(g *group, writer *version, got reading, reader *mem
 		if reader != nil && reader.family == writer.family {
 			s.isInteger = isReadAsInteger(s.leaf().stored, reader.leaf().stored)
 			s.symbols = r.recodedSymbols(s.leaf(), reader.leaf(), s.isInteger)
+			if reader.stored.Implicit && !s.stored.Implicit && !s.isRepeated() && s.stored.Column != 0 {
+				s.absent = reader
+			}
 		}
 		g.donors = append(g.donors, s)
 	}
@@ -483,6 +490,10 @@ func lend(f *member, writer *version) donor {
 	s.lent = true
 	s.branch = writer.branch
 	s.lowers = writer.lowers
+	s.wraps = nil
+	if writer.wraps != nil {
+		s.wraps = []int{0} // the default is as deep as its column
+	}
 	return s
 }
 

@@ -162,6 +162,8 @@ func (m mix) holds(to, from *sort, asText bool) bool {
 		return true
 	case to.form == formDrifted || from.form == formDrifted:
 		return false
+	case to.form == formUnion && from.form != formUnion: // its readers take the value for a branch
+		return newest.form == formUnion && !m.anyJSON
 	case to.form != from.form:
 		return to.Kind == column.Struct && to.form == formPlain && from.form == formEmpty
 	case to.element != nil:

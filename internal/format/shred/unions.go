@@ -2,12 +2,15 @@ package shred
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
 // An Avro schema that is a union has the one column "value", with a struct for each record. A bare record has its
 // fields at the top. A reader with either schema reads the rows of the other, so each is a version of both structs.
+//
+// A field that becomes a union is much the same: its older values are shown in the branch that its readers take them for.
 
 // wholeUnion returns the union that a plan's whole value is, if it is one.
 func (r *relater) wholeUnion(root occurrence) (whole occurrence, ok bool) {
@@ -120,4 +123,74 @@ func (r *relater) allFill(id int) bool {
 		}
 	}
 	return true
+}
+
+// isBareValue reports whether a donor is no union, though the newest version of its field is one.
+func isBareValue(s, newest donor) bool {
+	f := s.stored.value()
+	return newest.stored.value().Wire == wireUnion && f.Wire != wireUnion && formOf(f) != formNull
+}
+
+// wrapInto shows a bare value in the column of a union. It returns the versions of that struct which its rows have by that.
+func (r *relater) wrapInto(to *column.Node, s, newest donor) (versions []donor) {
+	from := r.tree.Node(s.stored.Column)
+	branch, found := branchForValue(newest.occurrence, s.occurrence)
+	if !found || s.plan == inferredPlan {
+		r.lacking = append(r.lacking, to.ID)
+		return nil
+	}
+	if from.ID == to.ID { // an optional record has the same struct, and its members stay there
+		versions = append(versions, s)
+	} else {
+		// The zero keeps it among the Fills that go by their levels alone.
+		wraps := append(slices.Clip(s.wraps), 0)
+		r.added = append(r.added, Fill{Column: to.ID, From: from.ID, Plans: []int{s.plan}, Branch: s.branch, Lowers: s.lowers, Wraps: wraps})
+	}
+
+	// The rows now have a union with only that branch, which is the value's own column.
+	asUnion := func(value, named *Field) *Field {
+		only := *value.value()
+		only.Name = named.Name
+		only.Column = value.Column
+		only.fullName = named.fullName
+		only.declared = named.declared
+		return &Field{Kind: column.Struct, Wire: wireUnion, Column: value.Column, Fields: []*Field{&only}}
+	}
+	s.stored = asUnion(s.stored, branch.stored)
+	if s.parsed != nil && branch.parsed != nil {
+		s.parsed = asUnion(s.parsed, branch.parsed)
+	} else {
+		s.parsed = nil
+	}
+	s.wraps = append(slices.Clip(s.wraps), int(from.Def))
+	return append(versions, s)
+}
+
+// branchForValue returns the branch that a union's readers take a value for: that of its own type, or else the first that it is promoted to.
+func branchForValue(union, value occurrence) (_ occurrence, found bool) {
+	f := value.stored.value()
+	typeName := ""
+	if value.parsed != nil {
+		typeName = value.parsed.value().typeName
+	}
+	isRecord := func(f *Field) bool { return f.Kind == column.Struct || f.Wire == wireEmpty }
+	isOwn := func(b occurrence) bool {
+		sameClass := isRecord(f) == isRecord(b.stored) && (f.Wire == wireEnum) == (b.stored.Wire == wireEnum)
+		if typeName != "" && b.parsed != nil && b.parsed.declared != nil {
+			return sameClass && (b.fullName() == typeName || slices.Contains(b.parsed.declared.names, typeName))
+		}
+		return sameClass && (isRecord(f) || f.Kind == b.stored.Kind && f.Size == b.stored.Size) && b.unit() == value.unit()
+	}
+	hasMoved := func(b occurrence) bool { // to another namespace
+		return typeName != "" && b.fullName() != "" && typeName[strings.LastIndexByte(typeName, '.')+1:] == b.stored.Name
+	}
+	isPromoted := func(b occurrence) bool { return promotes(f, b.stored) && b.unit() == value.unit() }
+
+	branches := slices.DeleteFunc(union.members(), func(b occurrence) bool { return b.stored.Column == 0 })
+	for _, takes := range []func(occurrence) bool{isOwn, hasMoved, isPromoted} {
+		if i := slices.IndexFunc(branches, takes); i >= 0 {
+			return branches[i], true
+		}
+	}
+	return value, false
 }

@@ -13,7 +13,7 @@ func TestOnlyAnAbsentJSONMemberGetsAnAvroDefault(t *testing.T) {
 	for _, c := range []struct{ present, declared, want string }{
 		{`"USD"`, `["string","null"],"default":"EUR"`, "string: USD null EUR"},
 		{`2.5`, `"int","default":7`, "double: 2.5 null 7"},
-		{`"a"`, `["int","string"],"default":7`, "string: a null 7"},
+		{`true`, `"string","default":"no"`, "string: true null no"},
 		{`[1.5]`, `{"type":"array","items":"int"},"default":[1,2]`, "list: 1.5 null 1,2"},
 	} {
 		newNamedTable(t).fold(`{"a":1,"v":`+c.present+`}`, `{"a":2,"v":null}`, `{"a":3}`).
@@ -89,6 +89,11 @@ func TestAStoredLayoutKeepsWhatItsDecodersDecided(t *testing.T) {
 		want("cost", "double: 1.5 2.5 3").want("qty", "double: 2.5 7 7").want("s", "string: null null OTHER")
 }
 
+func TestAJSONNameThatProtobufRenamesToAnotherOfItsMembersIsWithheld(t *testing.T) {
+	newNamedTable(t).fold(`{"total":true}`, `{"stops":true}`).register(protobufVersion("bool total = 1;"), protobufVersion("bool stops = 1;")).
+		backfill().want("total", "away").want("stops", "away")
+}
+
 func TestADefaultOfNullIsADefault(t *testing.T) {
 	const nullable = `["null","int"],"default":null`
 	newNamedTable(t, avroInts("a", "a tip=6")[0], avroInts("a tip=6")[0], avroField("tip", nullable)).fold("\x01\x02").want("tip", "int: null")
@@ -100,6 +105,8 @@ func TestANameIsOnTextOnlyIfItsNewestTypeIsText(t *testing.T) {
 		want("total", "away").wantReason("total", "look for its values in total_string").want("total_string", "string: 9 100").
 		register(avroVersion(`{"name":"total","type":"string"} `)).backfill().want("total", "string: 9 100")
 	newNamedTable(t, jsonField("tags", `{"type":"string"}`), jsonField("tags", `{"items":{"type":"string"}}`)).want("tags", "away")
+
+	newNamedTable(t, avroField("id", `"string"`), avroField("id", `"long"`)).want("id", "away")
 
 	// Two types of event do not read each other.
 	refund := shred.Schema{Text: avroRecord("Refund", `{"name":"total","type":"int"}`)}
@@ -128,4 +135,61 @@ func TestAnIntegerThatAGuessedDoubleWouldRoundMovesItsNameToALong(t *testing.T) 
 			t.Errorf("got %+v", rows)
 		}
 	}
+}
+
+func TestAStoredLayoutStillWrapsAValueAndFillsItsZero(t *testing.T) {
+	x := newNamedTable(t, avroField("n", `"int"`), avroField("n", `["string","int"]`), protobufVersion("optional int32 tip = 1;"), protobufVersion("int32 tip = 1;"))
+	stored := pinned.File(t, "wraps-v5.layout", must(json.Marshal(x.layout)))
+	x.layout = Layout{}
+	check(t, json.Unmarshal(stored, &x.layout))
+	x.fold("\x01\x12", "\x03\x00").want("n.int", "int: 9 null").want("tip", "int: null 0")
+}
+
+func TestAValueIsInItsBranchOnceItsFieldIsAUnion(t *testing.T) {
+	place := avroRecord("Place", `{"name":"lat","type":"int"},{"name":"tags","type":{"type":"array","items":"int"}}`)
+	grown := avroRecord("Place", `{"name":"north","type":"double","aliases":["lat"]},{"name":"floor","type":"int","default":4}`)
+	list := func(of string) string { return `{"type":"array","items":` + of + `}` }
+	for _, c := range []struct {
+		first, second string
+		older         []string
+		want          map[string]string
+	}{
+		{`"int"`, `["string","int"]`, []string{"\x12"}, map[string]string{"n.int": "int: 9", "n.string": "string: null"}},
+		{`["null","int"]`, `["null","string","long"]`, []string{"\x02\x12", "\x00"}, map[string]string{"n.long": "long: 9 null"}},
+		{list(`"int"`), `["string",` + list(`"long"`) + `]`, []string{"\x04\x02\x04\x00", "\x00"}, map[string]string{"n.array": "list: 1,2 null"}},
+		{list(`["null","int"]`), list(`["null","string","int"]`), []string{"\x04\x00\x02\x04\x00"}, map[string]string{"n": "list: 2"}},
+		{`["null",` + place + `]`, `["null","string",` + place + `]`, []string{"\x02\x02\x02\x06\x00", "\x00"}, map[string]string{"n.Place": "struct: 1,3 null"}},
+		{place, `["string",` + grown + `]`, []string{"\x02\x00"}, map[string]string{"n.Place.north": "double: 1", "n.Place.floor": "int: 4"}},
+		{`"boolean"`, `["string","int"]`, []string{"\x01"}, map[string]string{"n": "away"}},
+	} {
+		t.Run(c.second, func(t *testing.T) {
+			x := newNamedTable(t, avroField("n", c.first))
+			for _, value := range c.older {
+				x.fold("\x01" + value)
+			}
+			x.register(avroField("n", c.second)).backfill()
+			for name, want := range c.want {
+				x.want(name, want)
+			}
+		})
+	}
+}
+
+func TestAnAbsentProtobufFieldShowsItsReadersDefault(t *testing.T) {
+	for kind, want := range map[string]string{"uint64": "decimal(20, 0): ", "int32": "int: 0 1", "S": "string: NEW PAID"} {
+		version := func(label string) shred.Schema {
+			return protobufVersion("enum S { NEW = 0; PAID = 1; } " + label + kind + " n = 1;")
+		}
+		x := newNamedTable(t, version("optional ")).fold("\x01\x00", "\x01\x00\x08\x01").register(version("")).want("n", "away").backfill()
+		if kind == "uint64" {
+			want += string(make([]byte, 9)) + " " + string(make([]byte, 8)) + "\x01"
+		}
+		x.want("n", want)
+	}
+
+	// No cell tells whether the old default was sent.
+	proto2 := func(n string) shred.Schema {
+		return shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto2"; message R { optional int32 n = 1 [default = ` + n + `]; }`}
+	}
+	newNamedTable(t, proto2("3"), proto2("5")).fold("\x01\x00").want("n", "away")
 }

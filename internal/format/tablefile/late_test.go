@@ -182,16 +182,16 @@ func TestANameThatHasPassedOnMeansTheLatestFieldInABranchToo(t *testing.T) {
 		want("a", "int: 0").want("value.Order.a", "int: 0").want("value.Order.c", "int: 1")
 }
 
-func TestTheTextOfAUnionHasNoNameIfItLacksTheBareRecords(t *testing.T) {
+func TestAUnionHasTheRecordsThatWereBareOrOptional(t *testing.T) {
 	order, refund := avroRecord("Order", `{"name":"amount","type":"int"}`), avroRecord("Refund", `{"name":"why","type":"int"}`)
 	optional, union := shred.Schema{Text: `["null",` + order + `]`}, shred.Schema{Text: `["null",` + order + "," + refund + `]`}
 	newNamedTable(t, shred.Schema{Text: order}).fold("\x01\x02").register(optional).backfill().want("value.amount", "int: 1").
 		register(union).fold("\x03\x02\x06", "\x03\x04\x08").backfill().
-		want("value", "away").want("amount", "int: 1 3 null").want("value_struct.Refund.why", "int: null null 4").
-		register(shred.Schema{Text: `["null",` + order + "," + refund + `,"int"]`}).backfill().want("value", "away")
+		want("value.Order.amount", "int: 1 3 null").want("amount", "int: 1 3 null").want("value.Refund.why", "int: null null 4").
+		register(shred.Schema{Text: `"string"`}).backfill().want("value", "away") // its text would lack the bare record
 
 	newNamedTable(t, optional).fold("\x01\x02\x02").register(union).fold("\x02\x04\x08").backfill().
-		want("value", `string: {"amount":1} {"why":4}`)
+		want("value.Order.amount", "int: 1 null").want("value.Refund.why", "int: null 4")
 }
 
 func TestABranchLosesTheRowsThatReadersNowTakeForAnother(t *testing.T) {

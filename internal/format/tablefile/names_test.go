@@ -192,7 +192,8 @@ func TestAFieldsNameEndsOnAColumnThatHasTheValuesOfAllItsTypes(t *testing.T) {
 	list := func(of string) string { return `{"type":"array","items":` + of + `}` }
 	const place = `{"type":"record","name":"P","fields":[{"name":"lat","type":"int"},{"name":"tags","type":{"type":"map","values":["null","string"]}}]}`
 	for _, c := range []struct{ first, older, second, newer, want string }{
-		{`"int"`, "\x22", `["int","string"]`, "\x02\x08A-18", "string: 17 A-18"},
+		{`"int"`, "\x22", `["int","string"]`, "\x02\x08A-18", "struct: 17 A-18"},
+		{`["int","string"]`, "\x00\x22", `"string"`, "\x08A-18", "string: 17 A-18"},
 		{`"long"`, "\x0e", `{"type":"long","logicalType":"timestamp-millis"}`, "\x10", "timestamptz: 7000 8000"},
 		{`"long"`, "\xfe\xff\xff\xff\xff\xff\xff\xff\x7f", `{"type":"long","logicalType":"timestamp-millis"}`, "\x10", "timestamptz: null! 8000"},
 		{`"int"`, "\x0e", `{"type":"int","logicalType":"date"}`, "\x10", "date: 7 8"},
@@ -212,7 +213,7 @@ func TestAFieldsNameEndsOnAColumnThatHasTheValuesOfAllItsTypes(t *testing.T) {
 		{list(`"int"`), "\x04\x02\x04\x00", list(`"boolean"`), "\x02\x01\x00", "away"},
 		{list(`"int"`), "\x04\x02\x04\x00", list(`"string"`), "\x02\x02a\x00", "list: 1,2 a"},
 		{list(place), "\x04\x02\x04\x02a\x00\x02b\x02\x02c\x00\x04\x00\x00", `"string"`, "\x027", `string: [{"lat":1,"tags":{"a":null,"b":"c"}},{"lat":2,"tags":{}}] 7`},
-		{place, "\x02\x00", `["null",` + place + `,"int"]`, "\x04\x0e", `string: {"lat":1,"tags":{}} 7`},
+		{place, "\x02\x00", `["null",` + place + `,"int"]`, "\x04\x0e", "struct: 1,1 7"},
 	} {
 		t.Run(c.first+" to "+c.second, func(t *testing.T) {
 			x := newNamedTable(t, avroField("n", c.first)).fold("\x01" + c.older).register(avroField("n", c.second)).fold("\x02" + c.newer)
