@@ -176,7 +176,8 @@ func (l loss) run(t *testing.T) {
 		awaitRefusal(t, c, workers(c)...)
 		stop()
 		account, accept := restore(t, c)
-		if strings.Contains(account, "DAMAGE") {
+		// The brokers have outlived the catalog, so every gap has its proof.
+		if strings.Contains(account, "DAMAGE") || strings.Contains(account, "skipped") {
 			t.Error(account)
 		}
 

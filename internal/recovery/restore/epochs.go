@@ -117,6 +117,35 @@ func (b *builder) boundMoved(context.Context) error {
 	return nil
 }
 
+// boundPassedOver lets no partition end before it did after any restore that is passed over.
+// Clients were told those ends, holes included, even if no event has followed them.
+func (b *builder) boundPassedOver(context.Context) error {
+	for id, t := range b.tables {
+		for partition := range t.Partitions {
+			laneID, slot := t.Place(partition)
+			l := b.lanes[laneID]
+			l.given[slot] = max(l.given[slot], b.resumedAt(id, partition, cluster.NoObjects))
+		}
+	}
+	return nil
+}
+
+// resumedAt returns the furthest offset at which a restore that is passed over, up to a generation, had a partition go on.
+func (b *builder) resumedAt(id topic.ID, partition int32, upTo cluster.Generation) (end record.Offset) {
+	for _, fork := range b.passedOver {
+		if fork.Since > upTo {
+			continue
+		}
+		end = max(end, fork.Ends[id].At(partition))
+		for _, h := range b.passedHoles[fork.Since][id] {
+			if h.Partition == partition {
+				end = max(end, h.End)
+			}
+		}
+	}
+	return end
+}
+
 // mostInAnySlot returns the most records that one slot has in stray blocks, or in later epochs' claims.
 func (b *builder) mostInAnySlot() (most record.Offset) {
 	for _, count := range b.unplaced {

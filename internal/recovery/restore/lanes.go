@@ -18,6 +18,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
+// generalSkip is what Config.SkipOffsets skips: over an hour of a partition that takes 50,000 events a second.
+const generalSkip = 1 << 28
+
 // A laneTail is what is known of a lane beyond its tables.
 type laneTail struct {
 	lane.Rebuild
@@ -346,6 +349,9 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 			}
 			unknown[slot] = max(unknown[slot], l.claimed[slot]-l.Ends[slot])
 			unknown[slot] += record.Offset(b.uncounted) * maxRecordsInSegment
+			if b.cfg.SkipOffsets {
+				unknown[slot] += generalSkip
+			}
 		}
 	}
 	if l.lostCommits && !b.fromFile && unknown != [lane.Slots]record.Offset{} {

@@ -191,7 +191,7 @@ func (b *builder) staleSlots(l *laneTail, state *lane.State, lost [lane.Slots]re
 		for _, slot := range tenant.Partitions() {
 			// A producer sends a lost batch again, unless it was acknowledged. Then its
 			// next one would be out of order for ever.
-			lostAcknowledged := lost[slot] > 0 && (l.lostCommits || b.ackedEarly(tenant.Topic))
+			lostAcknowledged := lost[slot] > 0 && (l.lostCommits || b.cfg.SkipOffsets || b.ackedEarly(tenant.Topic))
 			// Up to level 3 a compactor may fold what no Image has yet. But if the segments of
 			// those events are swept, or Images are damaged, one may have had them.
 			folded := l.given[slot] - l.Ends[slot]

@@ -120,10 +120,14 @@ func (b *builder) leavesNoGap(claim *lane.BandEntry, filed map[laneSlot]record.O
 		if l == nil || claim.Filled(id) == 0 {
 			continue
 		}
-		for i, run := range claim.Lane(id).Runs {
-			slot := lane.Slot(i)
-			if l.known.Has(slot) && run.End > run.First && run.First > max(l.given[slot], filed[laneSlot{id, slot}]) {
-				return false
+		runs := claim.Lane(id).Runs
+		for _, tenant := range b.topics.Tenants(id) {
+			for partition, slot := range tenant.Partitions() {
+				// A restore's hole is no gap for the claims of its own epoch, or of later ones.
+				reached := max(l.given[slot], filed[laneSlot{id, slot}], b.resumedAt(tenant.Topic.ID, partition, generationOf(claim)))
+				if run := runs[slot]; run.End > run.First && run.First > reached {
+					return false
+				}
 			}
 		}
 	}

@@ -78,6 +78,7 @@ func (b *bandFollower) newest() lane.Position {
 // committed takes an entry of this broker's. Another writer's before it may still be on its way,
 // and the watch then brings both.
 func (b *bandFollower) committed(e *lane.BandEntry) {
+	b.r.cfg.Witness.Committed(e)
 	b.mu.Lock()
 	b.told = max(b.told, e.Position)
 	early := b.watched.Load() && e.Position > b.head+1
@@ -111,6 +112,7 @@ func (b *bandFollower) add(entries []*lane.BandEntry) (segments []string) {
 		// The first entries that are read may be of any age.
 		how := arrival{at: now, afresh: b.head == 0 || e.Position > b.head+1, live: before > 0}
 		b.head = e.Position
+		b.r.cfg.Witness.Committed(e)
 		for i := range b.lanes {
 			f := &b.lanes[i]
 			if !how.afresh && e.Filled(f.id) == 0 {

@@ -215,6 +215,7 @@ func (t *tenure) claim(o *offer, nowMs int64) error {
 	if err := t.extend(e); err != nil {
 		return err
 	}
+	t.s.cfg.Witness.Claimed(entry)
 	claim.Encoded = entry.Encode()
 	o.open = e
 	o.member.session.reply(claim)

@@ -66,6 +66,7 @@ func (t *tenure) sendReady() {
 		if !e.seal() || len(next.entries) > 0 && next.bytes()+len(e.encoded) > maxTxnBytes {
 			break
 		}
+		t.s.cfg.Witness.Sending(e.entry)
 		next.entries = append(next.entries, e.encoded)
 		next.oldest = min(next.oldest, e.oldest)
 	}

@@ -1,0 +1,124 @@
+package witness
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// maxBands bounds a Log in a cluster whose topics come and go. The oldest bands are forgotten, which only costs their proofs.
+const maxBands = 4096
+
+// A Log is one broker's Statement in the making. It is safe for concurrent use, and a nil Log notes nothing.
+type Log struct {
+	mu    sync.Mutex
+	bands map[lane.Band]*bandLog
+}
+
+type bandLog struct {
+	committed *lane.BandEntry // or nil
+	term      Term            // zero if the broker has made no claim
+	claimed   lane.Position   // the last in term
+}
+
+// NewLog returns an empty one.
+func NewLog() *Log { return &Log{bands: map[lane.Band]*bandLog{}} }
+
+// Committed notes an entry that the catalog holds.
+func (l *Log) Committed(e *lane.BandEntry) {
+	l.note(e, func(b *bandLog) {
+		if b.committed == nil || e.Position > b.committed.Position {
+			b.committed = e
+		}
+	})
+}
+
+// Claimed notes a claim that this broker has made as its band's sequencer.
+func (l *Log) Claimed(claim *lane.BandEntry) {
+	l.note(claim, func(b *bandLog) {
+		if !b.term.isOf(claim) {
+			b.term = Term{Band: claim.Band, Era: cluster.Era(claim.Era), Opener: claim.Term, Base: claim.Base}
+			// As a rule that is the opener. If the band had been forgotten, any earlier claim may have been sent.
+			b.term.Sent = claim.Position - 1
+		}
+		b.claimed = claim.Position
+	})
+}
+
+// Sending must come before the sequencer sends one of its claims to the catalog.
+func (l *Log) Sending(claim *lane.BandEntry) {
+	l.note(claim, func(b *bandLog) {
+		if b.term.isOf(claim) {
+			b.term.Sent = max(b.term.Sent, claim.Position)
+		}
+	})
+}
+
+func (t Term) isOf(claim *lane.BandEntry) bool {
+	return t.Era == cluster.Era(claim.Era) && t.Opener == claim.Term
+}
+
+// note passes over entries that are no claims. Those have no era, and give out no offset to an event.
+func (l *Log) note(e *lane.BandEntry, change func(*bandLog)) {
+	if l == nil || e.Kind != lane.KindClaim {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bands[e.Band] == nil {
+		if len(l.bands) == maxBands {
+			delete(l.bands, slices.Min(slices.Collect(maps.Keys(l.bands))))
+		}
+		l.bands[e.Band] = new(bandLog)
+	}
+	change(l.bands[e.Band])
+}
+
+// HasUnsent reports whether the bucket may have a claim that only this broker can disprove.
+func (l *Log) HasUnsent() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, b := range l.bands {
+		overtaken := b.committed != nil && b.committed.Term > b.term.Opener
+		if b.claimed > b.term.Sent && !overtaken {
+			return true
+		}
+	}
+	return false
+}
+
+// Statement returns what has been noted, with the newest era and image that the broker knows of otherwise.
+func (l *Log) Statement(era cluster.Era, image catalog.Revision) *Statement {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := &Statement{Era: era, Image: image}
+	for _, b := range l.bands {
+		// An entry of another epoch was read from a restored catalog, just before the broker noticed.
+		if b.committed != nil && cluster.Era(b.committed.Era).Epoch() == era.Epoch() {
+			s.Committed = append(s.Committed, b.committed)
+			s.Era = max(s.Era, cluster.Era(b.committed.Era))
+		}
+		if b.claimed > 0 {
+			s.Terms = append(s.Terms, b.term)
+			s.Era = max(s.Era, b.term.Era)
+		}
+	}
+	slices.SortFunc(s.Committed, func(a, b *lane.BandEntry) int { return cmp.Compare(a.Band, b.Band) })
+	slices.SortFunc(s.Terms, func(a, b Term) int { return cmp.Compare(a.Band, b.Band) })
+	return s
+}
+
+// Put stores a Statement under a name from Cluster.NewName, unless it says nothing.
+func Put(ctx context.Context, store objstore.Store, name string, s *Statement) error {
+	if s.Image == 0 && len(s.Committed) == 0 && len(s.Terms) == 0 {
+		return nil
+	}
+	return store.Put(objstore.Foreground(ctx), lane.Folder+name+suffix, s.Encode())
+}

@@ -1,0 +1,66 @@
+# A restore closes a gap on the word of a living broker
+
+## The problem
+
+A restore finds a band's claim, and not the one before it. Either that segment never arrived, and nobody has seen the offsets. Or both were acknowledged, and the first was lost. [The bucket is the same](bug-what-no-restore-can-see.md), so the restore left a hole.
+We had put that down to brokers that die with the catalog. But the outside check got holes of 6 and 7 offsets in two scenarios with every broker alive: a broker that finds its catalog replaced exits, and drops the uploads that are under way.
+
+The same blindness has another side. If the very newest segment is lost, nothing says that it existed, and its offsets are given out again.
+
+## Options
+
+| Option | Dense offsets | No reuse | |
+|---|---|---|---|
+| Skip a fixed range in every partition, always | Never after a restore | Always | Breaks a promise in every restore, for a second fault in a few. Kept as `--skip-offsets` |
+| An exiting broker finishes its uploads | Unless an upload fails | No | Argued. A failed upload is cut by an opener, which a lost catalog never commits |
+| The writer says that its PUT failed | | No | No proof: the PUT may have landed, and been committed by a later claim |
+| The restore asks the brokers | While they run | While they run | They exit long before an operator comes, and the restore does not know their addresses |
+| An object between commit and acknowledgement | Always | Always | One more round trip for every event, which [broke the promised second](bug-what-no-restore-can-see.md) |
+| **A broker leaves a statement in the bucket as it exits** | If the band's sequencer lives | If anybody who saw the commit lives | One PUT for each broker, and nothing before |
+
+## The choice
+
+A broker notes, for each band, the newest claim that it saw committed, as sequencer, writer or reader. As a sequencer it also notes how far it has sent its newest term to the catalog.
+It stores that once its sequencer has stopped, if the catalog is lost or some claim is unsent. A clean stop stores nothing.
+
+- **A claim that its sequencer never sent was never committed,** so it leaves no hole, and is not salvaged. Its producer was told of a timeout at most.
+- **That holds only within an era,** since rolling forward commits claims in their sequencers' place. Any sign of a later era, in an image, a claim or another statement, voids the proof.
+- **A claim that was seen committed bounds the hole,** whatever the bucket has lost.
+- **A broker that knew of a newer image than the bucket shows** makes the account say that confirmed changes may be undone. It cannot bring them back.
+
+A broker whose catalog is merely down learns of the restore from its end marks, up to about 12 s later. So the restore looks for new statements after its waits, and builds again if there are any.
+
+Statements lie under `checkpoints/`. A folder of their own would cost every sweep a listing, and every bucket policy a line.
+
+## A wrong guess
+
+That every disproved claim can be dropped. If the missing claim was sent and the stored one behind it was not, the stored one is all that bounds the offsets which may have been seen.
+Claims are dropped only if the bucket has all that was sent: `TestAGapWithoutProofStaysAHole`.
+
+## Earlier restores count too
+
+Two sightings of restores from files had causes that tests now show. That they were the causes of what was seen is not shown.
+
+- A partition ended short after many restores. A restore from an older file forgot the holes of those in between, unless an event followed them. It now goes on from the furthest end that any of them recorded, accepted or not, since even a read-only cluster tells its ends.
+- Sound segments were salvaged. The first claim after an earlier restore's hole seemed to follow a gap.
+
+## What no restore can do
+
+Each of these has two histories that give the same answer to every request that Tarn can make, and in which the promises demand different results. No process that knew the difference is left.
+
+| Known issue | One history | The other | Why no rule serves both |
+|---|---|---|---|
+| A hole though nothing was lost | The sequencer is killed with the catalog. Segment 1 is on its way, and 2 is stored | Both are stored, committed and acknowledged before any later claim. The sequencer is killed with the catalog, and 1 is lost | Dense offsets demand going on at 1's first offset, and no reuse forbids that |
+| The newest segment is lost | Every broker that saw it is killed with the catalog, and the segment is lost or hidden | All die a moment before its PUT | The same. `--skip-offsets` lets the operator, who may know, choose |
+| Images are lost or hidden | A change is confirmed, and every copy of it is lost or hidden with the catalog | The catalog is lost just before the change | The change is in no byte that can be read. A living broker tells that there was one, and a damaged copy does too |
+| A put-back loses a last segment | Two segments are committed, all nodes stop, the catalog is put back to before them, and the first is lost | All nodes are killed while the first is on its way | The second is an ordinary crash, which must need no operator and leave no hole |
+
+In the first row the second claim would prove the first one's commit if it had been made after it. So only claims that were under way together are in doubt.
+In the last row a damaged segment, unlike a missing one, could be made a reason to refuse the catalog. That would stop a sound cluster for damage to an object that nothing names, so the rule for both stays.
+A statement does not help there either: rolling forward cannot wait for brokers that may be dead.
+
+Apache Kafka was not run for any of these.
+
+## Only argued
+
+A sequencer that was cut off while another node rolled forward gives a proof that is out of date. It misleads only if a segment of that roll-forward is lost with the catalog, before any image or claim of the new era, and every broker that knew of the new era dies too.
