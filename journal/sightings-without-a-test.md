@@ -7,7 +7,7 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 | What | How often |
 |---|---|
 | `live` lacked two acknowledged events, about 2 s after a put-back of the catalog with paused nodes (promise 36) | Once, in `put-back-under-load` on seed 58207 of the outside check |
-| After many restores from files, a partition ended at 285 though 303 had been acknowledged. A partition that changed its slot may be the cause | Once in six random histories, which had 50 restores |
+| After many restores from files, a partition ended at 285 though 303 had been acknowledged. A partition that changed its slot may be the cause | Once in six random histories, which had 50 restores. [One cause is fixed](witnesses.md#earlier-restores-count-too) |
 | A JSON Schema table that was upgraded from level 4 kept Debezium's `Time` and `MicroTime` in one column, with no error, even in new rows. A fresh table splits them | Once, in one try |
 | After that upgrade, old rows with rounded integers got no `_kafka_extra`. The older column has the exact value | Four of 40 histories of schemas |
 | Deleted rows stayed for 396 s in a `compact,delete` table, during repeated restores (promise 100) | Once |
@@ -20,11 +20,10 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 | A healthy, idle cluster had a p99 of 11.9 s. At the peak, one event waited 28 s | Once each |
 | Cooperative librdkafka groups whose members had restarted every 2 to 10 s were still behind a minute later. It looks like a chain of session timeouts | 7 of 16 groups. Kafka was not compared |
 | With one of two store nodes paused, a Produce timed out after 8.5 s | About 1 in 350 |
-| A restore past a damaged image, or from a file, skipped and salvaged hundreds of offsets though every segment was there | Three times |
+| A restore past a damaged image, or from a file, skipped and salvaged hundreds of offsets though every segment was there | Three times. [One cause is fixed](witnesses.md#earlier-restores-count-too) |
 | Refusing idempotent events of 30 MiB took 48 s, where it had taken 9, and held up another topic for 2.3 s | Once |
 | Of 3,600 searches by time on a slow store, 182 got no answer | Once |
 | With an outside etcd 85% full, `tarn consume -g` failed or timed out | Three of three |
-| After an upgrade, a restore from a file brought a deleted topic back as `tarn_recovered_` | Once |
 | A paused broker beside a slow catalog stopped a healthy zone for 33 s | Once in four |
 | kafka-python's members exited under kills and cuts, once with `KafkaConnectionError`. Kafka was not compared | Three times |
 | ClickHouse failed on a nested member named `null` | Once each |
@@ -43,17 +42,17 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 ## Understood
 
 - A user who is granted `__consumer_offsets` by name sees all groups' and topics' names, as on Kafka. A client that makes its connections look slow bears on avoiding a broker.
-- A restore from an old file only salvages the unfolded events of newer topics and partitions, and calls compacted offsets lost. With a very short grace period it [might take a claim that was cut](bug-restore-from-an-old-file-loses-the-tail.md).
+- A restore from an old file only salvages the unfolded events of newer topics and partitions, and calls compacted offsets lost.
 - An idle cluster notices lost backups only after five minutes, and `tarn check` does not report them.
 - A group's generation can repeat after a put-back.
 - One broker that is cut off from its peers delays everybody by seconds. A damaged entry stops an upgrade inside its pause.
 - Deleted rows stay in SQL for hours in a table of terabytes. Above 85% of the catalog's quota, DeleteRecords is refused.
 - A slow consumer that reconnects for every fetch may never get a partition's backlog.
 - A broker's budgets add up to about 1.5 times its memory, though a mixed load at 512 and 1,024 MiB stayed within it.
-- In the work that is set aside, a lost zone took about 70 s, a capped link delayed everybody, and by reading an old broker that sleeps through an upgrade and a restore can give a stale end. Today's code may do the same.
+- In the work that is set aside, a lost zone took about 70 s, and a capped link delayed everybody. Today's code may do the same.
 - A broker that was out of the routing for under two seconds [forgets that](bug-a-broker-removes-the-evidence-of-its-absence.md), if all the others also leave before it is back.
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
-- `tarn move` does not check that the copy has the hole maps of compacted files. The mark of a deleted topic is not certain to be stored, and a table with no root gets none.
+- The mark of a deleted topic is not certain to be stored, and a table with no root gets none.
 - Damage to both copies of the counter of producer ids, or to the generation and the horizon together, needs a restore. So does a damaged value that was written as a new revision.
 - `tarn user delete` of oneself leaves one's ACLs, and says so.
 - By reading, two seconds of other brokers' writes turn off the check of disputed routing for ten minutes, and a Spark stream with `availableNow` cannot restart once its first snapshot has expired.

@@ -44,6 +44,22 @@ Two sightings of restores from files had causes that tests now show. That they w
 - A partition ended short after many restores. A restore from an older file forgot the holes of those in between, unless an event followed them. It now goes on from the furthest end that any of them recorded, accepted or not, since even a read-only cluster tells its ends.
 - Sound segments were salvaged. The first claim after an earlier restore's hole seemed to follow a gap.
 
+## The sweep keeps each term's first segment
+
+A term's last claims have no later claim of their own term to say that they were committed. The next term's first claim proves it, but was swept as soon as its own events were folded.
+With two segments under way together, a restore from an old file then salvaged both. The sweep now keeps that segment while its band has earlier unfolded events.
+It finds them by reading the trailers of what it would delete, and only while some table lags behind the horizon: one small GET for each segment, which was not measured under load.
+The catalog cannot say instead, since trimmed entries have no term. A copy stored by the sequencer would cost a PUT for every term, in every cluster.
+
+This also ends the doubt that a very short grace period could hide a cut: the late claims and the first segment that prove one are kept whatever the grace period. That is argued, and one scene of it is a test.
+
+Claims from before level 5 say nothing of earlier commits, and that release swept its late claims. Folding them all during the upgrade would close that, but for a level 4 bucket that is restored directly. It was not built.
+
+## Topics that only files tell of
+
+A topic that was deleted under level 4 has no mark of that, and came back from an older file. To leave all such topics out would by default drop the acknowledged events of those that were not deleted.
+So the restore fails, names them, and asks for `--unknown-topics`.
+
 ## What no restore can do
 
 Each of these has two histories that give the same answer to every request that Tarn can make, and in which the promises demand different results. No process that knew the difference is left.

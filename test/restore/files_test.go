@@ -59,7 +59,7 @@ func TestARestoreFromAnOldFileBringsBackAllThatTheTablesHave(t *testing.T) {
 	if left := objects(c, backup.Folder); len(left) > 0 {
 		t.Fatalf("the file is not the only backup: the bucket has %v", left)
 	}
-	account, accept := restore(t, c, "--from", file)
+	account, accept := restore(t, c, "--from", file, "--unknown-topics", "revive")
 	recovered := "tarn_recovered_" + strings.Split(ofClicks, "/")[1]
 	if strings.Contains(account, "DAMAGE") || !strings.Contains(account, recovered) {
 		t.Errorf("the account tells of damage, or lacks %s:\n%s", recovered, account)

@@ -69,7 +69,7 @@ func (w *world) backUp() {
 }
 
 func (w *world) config(cat catalog.Catalog) Config {
-	return Config{Catalog: cat, Store: w.Store, Bucket: tabletest.Bucket, Logger: w.Logger, noNodeRuns: true}
+	return Config{Catalog: cat, Store: w.Store, Bucket: tabletest.Bucket, Logger: w.Logger, UnknownTopics: Revive, noNodeRuns: true}
 }
 
 func token(account string) string {

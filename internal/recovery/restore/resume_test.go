@@ -82,6 +82,13 @@ func TestARestoreFromAnOldFileTakesNoClaimThatWasCut(t *testing.T) {
 			w.sweepLog()
 			w.Produce(w.a)
 		},
+		"by a term that a quick sweep has folded away": func(w *world) {
+			_, commit := w.Upload(w.a)
+			w.Produce(w.b)
+			w.Must(commit())
+			w.fold(w.b)
+			w.sweepLog()
+		},
 		"by a term that the sweep has hidden": func(w *world) {
 			w.passASlowWriter()
 			w.Pass(unsweptGenerations)
@@ -181,6 +188,25 @@ func TestARestoreFromAnOldFileKeepsASlowWritersEventsOfLevel4(t *testing.T) {
 	})
 }
 
+func TestATermsFirstSegmentIsSweptOnceTheEventsBeforeItAreFolded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.Produce(w.a)
+		w.commitEntries(lane.Band(0).Opener(w.newest(0), 1, 0))
+		first, second := w.Produce(w.b), w.Produce(w.b)
+		w.fold(w.b)
+		w.sweepLog()
+		if len(w.Store.Objects(first)) == 0 || len(w.Store.Objects(second)) > 0 {
+			t.Errorf("while a table lags, %v are left", w.Store.Objects(segment.Folder))
+		}
+		w.fold(w.a)
+		w.sweepLog()
+		if left := w.Store.Objects(first); len(left) > 0 {
+			t.Errorf("%v is left", left)
+		}
+	})
+}
+
 func TestLateClaimsAreSweptOnceTheirEventsAreFolded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
@@ -195,11 +221,11 @@ func TestLateClaimsAreSweptOnceTheirEventsAreFolded(t *testing.T) {
 	})
 }
 
-// A bucket that has lost a late claim, which put them the other way round, is the same.
+// Only the next term's first claim tells this from a lost late claim that put them the other way round.
 func TestARestoreFromAnOldFileKeepsATermsLastTwoSegments(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		knownbug.Shows(t, w.lostAfterASweep(func() {
+		w.Must(w.lostAfterASweep(func() {
 			_, first := w.Upload(w.a)
 			_, second := w.Upload(w.a)
 			w.Must(first())

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -129,6 +131,33 @@ func TestADeletedTopicThatARestoreHasBroughtBackOutlivesTheNext(t *testing.T) {
 		account := w.restoreFromFile(older)
 		if w.Topics.Current().ByID(late.ID) == nil {
 			t.Errorf("the topic is gone:\n%s", account)
+		}
+	})
+}
+
+// An earlier release left no mark of a deletion, and this one may fail to.
+func TestATopicThatOnlyFilesTellOfComesBackOnlyIfTheOperatorSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		file := must(backup.Take(w.ctx, w.Catalog))
+		brief := w.Create("brief", 1)
+		w.Produce(brief)
+		w.fold(brief)
+		w.Must(w.Topics.Delete(w.ctx, brief.ID))
+		w.Must(w.Store.Delete(w.ctx, w.images()...))
+
+		cat := catalog.NewMemory()
+		cfg := w.config(cat)
+		cfg.Backups = []*backup.Image{file}
+		cfg.UnknownTopics = ""
+		if _, err := Run(w.ctx, cfg); !errors.Is(err, ErrUnknownTopics) || !strings.Contains(err.Error(), brief.ID.String()) {
+			t.Fatalf("without a choice, the restore ended with %v", err)
+		}
+		cfg.UnknownTopics = Leave
+		account := must(Run(w.ctx, cfg))
+		w.adopt(cat, account)
+		if w.Topics.Current().ByID(brief.ID) != nil || !strings.Contains(account, brief.ID.String()) {
+			t.Errorf("the topic is back, or its files are not named:\n%s", account)
 		}
 	})
 }
