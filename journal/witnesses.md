@@ -21,7 +21,7 @@ The same blindness has another side. If the very newest segment is lost, nothing
 ## The choice
 
 A broker notes, for each band, the newest claim that it saw committed, as sequencer, writer or reader. As a sequencer it also notes how far it has sent its newest term to the catalog.
-It stores that once its sequencer has stopped, if the catalog is lost or some claim is unsent. A clean stop stores nothing.
+It stores that once its sequencer has stopped, if the catalog is lost or does not answer. A stop beside a working catalog stores nothing.
 
 - **A claim that its sequencer never sent was never committed,** so it leaves no hole, and is not salvaged. Its producer was told of a timeout at most.
 - **That holds only within an era,** since rolling forward commits claims in their sequencers' place. Any sign of a later era, in an image, a claim or another statement, voids the proof.

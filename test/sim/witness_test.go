@@ -92,6 +92,11 @@ func TestALivingBrokerSparesARestoreTheHoleForASegmentThatNeverArrived(t *testin
 }
 
 func TestALivingBrokerKeepsTheOffsetsOfALostNewestSegmentFromBeingGivenOutAgain(t *testing.T) {
+	t.Run("it is left running", func(t *testing.T) { loseTheNewestSegment(t, false) })
+	t.Run("it is stopped first", func(t *testing.T) { loseTheNewestSegment(t, true) })
+}
+
+func loseTheNewestSegment(t *testing.T, stopsFirst bool) {
 	withLivingBroker(t, func(l *ledger, broker *process) {
 		broker.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
 			if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, backup.Folder) {
@@ -102,6 +107,11 @@ func TestALivingBrokerKeepsTheOffsetsOfALostNewestSegmentFromBeingGivenOutAgain(
 		l.write("b=1")
 		broker.loseCatalog()
 		must(0, l.store.Memory.Delete(l.t.Context(), segment.CopyNames(l.newestEntry().Segment)...))
+		if stopsFirst {
+			broker.catalog.SetFaults(catalog.Faults{FailBefore: 1})
+			broker.stop()
+			<-broker.ended
+		}
 
 		l.restoreBesideTheBroker()
 		l.write("c=1")

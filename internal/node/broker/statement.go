@@ -7,31 +7,42 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/witness"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// These are what a stop loses if the store does not answer. A broker whose catalog is lost is in no hurry.
 const (
-	statementTimeout          = 2 * time.Second
+	// These are what a stop loses if neither the catalog nor the store answers.
+	lastReadTimeout  = 500 * time.Millisecond
+	statementTimeout = 2 * time.Second
+	// A broker that knows its catalog to be lost is in no hurry.
 	statementTimeoutAfterLoss = 15 * time.Second
 )
 
-// leaveStatement tells a restore what this broker knows, if it stops because its catalog is
-// lost, or with claims that it could not commit. The sequencer must have stopped.
+// leaveStatement tells a restore what this broker knows, if its catalog may be lost. The sequencer must have stopped.
 func (p *parts) leaveStatement(ctx context.Context, stoppedBy error) {
-	catalogLost := errors.Is(stoppedBy, cluster.ErrReplaced) || errors.Is(stoppedBy, cluster.ErrMismatch)
-	// Then it is the bucket that is wrong, and nothing belongs in it.
-	if errors.Is(stoppedBy, cluster.ErrOldBucket) || !catalogLost && !p.witness.HasUnsent() {
+	ctx = context.WithoutCancel(ctx)
+	timeout := statementTimeout
+	switch {
+	case errors.Is(stoppedBy, cluster.ErrOldBucket):
+		return // it is the bucket that is wrong, and nothing belongs in it
+	case errors.Is(stoppedBy, cluster.ErrReplaced), errors.Is(stoppedBy, cluster.ErrMismatch):
+		timeout = statementTimeoutAfterLoss
+	case p.catalogAnswers(ctx):
 		return
 	}
-	timeout := statementTimeout
-	if catalogLost {
-		timeout = statementTimeoutAfterLoss
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	era, _ := p.member.CurrentEra()
 	statement := p.witness.Statement(era, p.recorder.NewestImage())
 	if err := witness.Put(ctx, p.store, p.member.NewName(), statement); err != nil {
 		p.cfg.Logger.Info("cannot store this broker's last commits; a restore may leave a hole for events that were never acknowledged", "error", err)
 	}
+}
+
+func (p *parts) catalogAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, lastReadTimeout)
+	defer cancel()
+	identity, err := catalog.Get(ctx, p.cfg.RawCatalog, cluster.IdentityKey)
+	return err == nil && identity.Revision != 0
 }

@@ -25,7 +25,6 @@ type Log struct {
 type bandLog struct {
 	committed *lane.BandEntry // or nil
 	term      Term            // zero if the broker has made no claim
-	claimed   lane.Position   // the last in term
 }
 
 // NewLog returns an empty one.
@@ -48,7 +47,6 @@ func (l *Log) Claimed(claim *lane.BandEntry) {
 			// As a rule that is the opener. If the band had been forgotten, any earlier claim may have been sent.
 			b.term.Sent = claim.Position - 1
 		}
-		b.claimed = claim.Position
 	})
 }
 
@@ -81,19 +79,6 @@ func (l *Log) note(e *lane.BandEntry, change func(*bandLog)) {
 	change(l.bands[e.Band])
 }
 
-// HasUnsent reports whether the bucket may have a claim that only this broker can disprove.
-func (l *Log) HasUnsent() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, b := range l.bands {
-		overtaken := b.committed != nil && b.committed.Term > b.term.Opener
-		if b.claimed > b.term.Sent && !overtaken {
-			return true
-		}
-	}
-	return false
-}
-
 // Statement returns what has been noted, with the newest era and image that the broker knows of otherwise.
 func (l *Log) Statement(era cluster.Era, image catalog.Revision) *Statement {
 	l.mu.Lock()
@@ -105,7 +90,7 @@ func (l *Log) Statement(era cluster.Era, image catalog.Revision) *Statement {
 			s.Committed = append(s.Committed, b.committed)
 			s.Era = max(s.Era, cluster.Era(b.committed.Era))
 		}
-		if b.claimed > 0 {
+		if b.term != (Term{}) {
 			s.Terms = append(s.Terms, b.term)
 			s.Era = max(s.Era, b.term.Era)
 		}

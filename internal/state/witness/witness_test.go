@@ -49,14 +49,14 @@ func TestABandThatWasForgottenDisprovesNoClaimThatWasSent(t *testing.T) {
 	for band := range lane.Band(maxBands) {
 		log.Committed(after(t, (band+1).Opener(nil, 1, 1000)))
 	}
-	if log.HasUnsent() || len(log.Statement(7, 0).Terms) > 0 {
+	if len(log.Statement(7, 0).Terms) > 0 {
 		t.Fatal("the band is remembered")
 	}
 
 	unsent := after(t, sent)
 	log.Claimed(unsent)
 	term := log.Statement(7, 0).Terms[0]
-	if term.Disproves(sent) || !term.Disproves(unsent) || !log.HasUnsent() {
+	if term.Disproves(sent) || !term.Disproves(unsent) {
 		t.Errorf("%+v", term)
 	}
 }
