@@ -73,7 +73,7 @@ Each of these has two histories that give the same answer to every request that 
 
 In the first row the second claim would prove the first one's commit if it had been made after it. So only claims that were under way together are in doubt.
 In the last row a damaged segment, unlike a missing one, could be made a reason to refuse the catalog. That would stop a sound cluster for damage to an object that nothing names, so the rule for both stays.
-A statement does not help there either: rolling forward cannot wait for brokers that may be dead.
+The proof of that row holds only where all nodes stopped. A broker that lives through the put-back knows better, and could hold its notes against the catalog before it sequences again. That was not built, and another broker could still be first.
 
 Apache Kafka was not run for any of these.
 
