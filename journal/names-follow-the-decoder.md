@@ -24,7 +24,8 @@ So `live` and the table still agree under every name that is shown, and nothing 
 - **The reader of a removed name** is the last version that had it. Making its old rows null again would have cost a backfill for each removed field with a default.
 - **Where Avro's decoder fails,** because a version has dropped an alias and has no default, the aliases of the versions between decide. Withholding was the alternative, and would have punished an everyday tidying. With a default the decoder does not fail, and old rows show the default. That surprises, but it is what every consumer gets.
 - **A reused Protobuf number** is withheld. The decoder mixes two fields, and the earlier answer, a zero, is nobody's.
-- **A renamed field's old column is still filled,** under a made-up name. A running streaming read goes by field ids, and would otherwise get nulls with no error.
+- **A renamed field's old column is still filled,** under a made-up name. A running streaming read goes by field ids, and would otherwise get nulls with no error. That ends after four more renames: with all names filled, relating 1,500 renames of one field made 2.2 million fills and took 64 s, and 20 s before this change. With the bound it makes 7,495 and takes 0.9 s. Each is one run on a busy machine.
+- **A node asks the registry again before it stores a refill.** Starting from nothing has this price: one whose registry is a moment behind would take the version before for the reader.
 - **Defaults are compared by value,** by walking them into cells. Every version declares them again, so comparing plans would have made each registration a backfill.
 - **Rows of another format** get declared defaults, and no Protobuf zeros: a zero would change `avg` of old JSON for a field that nobody gave a default. JSON gets them in the walk, since cells cannot tell an absent member from a null.
 - **Stray JSON** is an error of its row, however often it comes. The count that moved a name to text is gone: text gave `9` for the largest of 9 and 100. An id is never added up, so it moves at the first value.

@@ -153,16 +153,6 @@ func (l Layout) WithNewest(id int) Layout {
 	return l
 }
 
-// WithMisprints returns l with some of its schemas among the Misprints, to be stored under the given version.
-func (l Layout) WithMisprints(ids []int, version int) Layout {
-	all := sortedSet(slices.Concat(l.Misprints, ids))
-	if len(all) > len(l.Misprints) {
-		l.Misprints = all
-		l.reread(version)
-	}
-	return l
-}
-
 // reread has all rows shredded again, for what they show beside their typed cells.
 func (l *Layout) reread(version int) {
 	if l.Refilled() < version {

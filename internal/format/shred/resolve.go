@@ -173,7 +173,7 @@ func (r *relater) inherit(v *version, earlier []*version) {
 			continue
 		}
 		for _, name := range slices.Concat([]string{was.ownName()}, was.aliases, was.formerNames) {
-			if name != m.ownName() && !slices.Contains(m.aliases, name) && !slices.Contains(m.formerNames, name) {
+			if name != m.ownName() && !slices.Contains(v.takers[name], m) {
 				m.formerNames = append(m.formerNames, name)
 				v.takers[name] = append(v.takers[name], m)
 			}
@@ -388,21 +388,47 @@ func (r *relater) resolve(g *group, versions []*version) {
 		}
 	}
 
-	successors := map[*member]*member{} // of the readers whose names a later version has replaced
+	renamed, isLongGone := r.followRenames(g, readers, versions)
+	if isLongGone {
+		return
+	}
 	for _, writer := range versions {
 		got, reader := r.readAmong(readers, writer, key)
 		if reader == nil {
-			got.from = r.successorIn(writer, readers, successors)
+			got.from = renamed[writer]
 		}
 		r.addReading(g, writer, got, reader)
 	}
 	r.addJSONDefault(g, readers, versions)
 	g.doubtTwoJSONNames()
+}
 
-	// Another type of event may still go by the name.
-	if len(successors) == len(readers) && len(readers) > 0 {
+// maxFormerNames bounds the names of a field whose columns are still filled, since the Fills grow with the square of that.
+const maxFormerNames = 4
+
+// followRenames sets g's renamedTo, and returns what its field has become in each later version.
+// isLongGone says that it has had more than maxFormerNames names since.
+func (r *relater) followRenames(g *group, readers []*member, versions []*version) (renamed map[*version]*member, isLongGone bool) {
+	renamed = map[*version]*member{}
+	successors := map[*member]*member{} // by reader
+	names := map[string]bool{}
+	for _, later := range versions {
+		m := r.successorIn(later, readers, successors)
+		if m == nil {
+			continue
+		}
+		renamed[later] = m
+		names[m.key] = true
+		// Another type of event may still go by the name.
+		if len(successors) < len(readers) {
+			continue
+		}
 		g.renamedTo = successors[readers[0]].name
+		if len(names) > maxFormerNames {
+			return nil, true
+		}
 	}
+	return renamed, false
 }
 
 // readAmong returns what the rows of a version show under a name, and the reader that says so. That is nil if none is as new as they.

@@ -16,7 +16,7 @@ func TestAStructThatLosesItsNameKeepsItsMembersApart(t *testing.T) {
 		x.add(shred.Avro, avroRecord("Order", avroField("customer", customer(`"int"`))))
 		x.sendThrice("\x00\x00\x00\x00\x01\x02\x0e\x00")
 		x.settle()
-		for _, kind := range []string{customer(`["int","string"]`), `[` + customer(`["int","string"]`) + `,"string"]`} {
+		for _, kind := range []string{customer(`"boolean"`), customer(`"string"`), `"string"`} {
 			x.add(shred.Avro, avroRecord("Order", avroField("customer", kind)))
 			x.settle()
 		}

@@ -1,7 +1,9 @@
 package schema
 
 import (
+	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -122,22 +124,39 @@ func renamed(n int) Draft {
 	return Draft{Text: fmt.Sprintf(`{"type":"record","name":"R","fields":[{"name":"n%d","aliases":["n%d"],"type":"int"}]}`, n, n-1)}
 }
 
-func TestASchemaGetsItsColumnsThoughThereIsNoRoomForItsAliases(t *testing.T) {
+// withTerms has the field n, and so many others with defaults that do not compress.
+func withTerms(count int) Draft {
+	fields := `{"name":"n","type":"int"}`
+	for i := range count {
+		noise := make([]byte, 3000)
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(noise) // it never fails
+		fields += fmt.Sprintf(`,{"name":"terms%d","type":"string","default":%q}`, i, base64.StdEncoding.EncodeToString(noise))
+	}
+	return Draft{Text: `{"type":"record","name":"R","fields":[` + fields + `]}`}
+}
+
+func TestASchemaGetsItsColumnsThoughThereIsNoRoomForItsDefaults(t *testing.T) {
 	r := registryWithOrders()
 	layout := shred.Layout{Extra: true}
-	for i := 1; i <= 200; i++ {
-		id := must(r.Register(ctx, "orders-value", renamed(i))).ID
-		if i%25 != 0 {
-			continue
-		}
+	for _, count := range []int{0, 10, 60} {
+		id := must(r.Register(ctx, "orders-value", withTerms(count))).ID
 		var filled []string
-		layout, filled = foldOrders(r, layout, []byte{0, 0, 0, 0, byte(id), 14})
-		if want := map[bool]int{true: i, false: 1}[i <= 150]; len(filled) != want || fillBytes(layout) > maxFillBytes {
-			t.Fatalf("version %d fills %d columns, want %d; the fills take %d bytes", i, len(filled), want, fillBytes(layout))
+		layout, filled = foldOrders(r, layout, append([]byte{0, 0, 0, 0, byte(id), 14}, strings.Repeat("\x02a", count)...))
+		if len(filled) != 1+count || fillBytes(layout) > maxFillBytes {
+			t.Fatalf("version %d fills %d columns, want %d; the fills take %d bytes", id, len(filled), 1+count, fillBytes(layout))
 		}
 	}
-	if _, filled := foldOrders(r, layout, []byte{0, 0, 0, 0, 1, 14}); len(filled) != 150 {
-		t.Errorf("the first version filled 150 columns, and now fills %d", len(filled))
+
+	// The first version keeps the defaults that it had, and no other name is shown.
+	_, filled := foldOrders(r, layout, []byte{0, 0, 0, 0, 1, 14})
+	shown, away := layout.Shown(shred.Naming{})
+	for _, c := range shown {
+		if !strings.HasSuffix(c.Name, column.IncompleteSuffix) && !slices.Contains(filled, c.Name) {
+			t.Errorf("%s is null in a row of the first version", c.Name)
+		}
+	}
+	if len(filled) != 11 || len(away) != 50 {
+		t.Errorf("the first version fills %d columns, and %d names are away", len(filled), len(away))
 	}
 }
 
@@ -161,34 +180,10 @@ func TestRenamedFieldsStayInBothColumnsThroughManyVersions(t *testing.T) {
 	}
 }
 
-// The fills of one field grow with the square of its names, and a layout has only so much room.
-// filledByFirstName renames a field until it has had so many names, with a fold after
-// every few, and counts the columns that a value of the first version then fills.
-func filledByFirstName(names, foldEvery int) int {
+func TestAFieldsNewestNameHasAllItsValuesAfterHundredsOfRenames(t *testing.T) {
 	r := registryWithOrders()
 	layout := shred.Layout{Extra: true}
-	var filled []string
-	for i := 1; i <= names; i++ {
-		must(r.Register(ctx, "orders-value", renamed(i)))
-		if i%foldEvery == 0 {
-			layout, filled = foldOrders(r, layout, []byte{0, 0, 0, 0, 1, 14})
-		}
-	}
-	return len(filled)
-}
-
-func TestAFieldIsInTheColumnsOfAllItsHundredNames(t *testing.T) {
-	for _, foldEvery := range []int{100, 10} {
-		if got := filledByFirstName(100, foldEvery); got != 100 {
-			t.Errorf("with a fold after every %d names, the first version fills %d columns", foldEvery, got)
-		}
-	}
-}
-
-func TestANameThatThereIsNoRoomToFillIsOnNoColumn(t *testing.T) {
-	r := registryWithOrders()
-	layout := shred.Layout{Extra: true}
-	for i := 1; i <= 200; i++ {
+	for i := 1; i <= 250; i++ {
 		must(r.Register(ctx, "orders-value", renamed(i)))
 		if i%50 != 0 {
 			continue
@@ -196,15 +191,10 @@ func TestANameThatThereIsNoRoomToFillIsOnNoColumn(t *testing.T) {
 		for _, id := range []int{1, i} {
 			var filled []string
 			layout, filled = foldOrders(r, layout, []byte{0, 0, 0, 0, byte(id), 14})
-			shown, away := layout.Shown(shred.Naming{})
-			for _, c := range shown {
-				if !strings.Contains(c.Name, "_") && !slices.Contains(filled, c.Name) {
-					t.Fatalf("with %d names, %s is null in a row of version %d", i, c.Name, id)
-				}
-			}
-			// All but the newest have been renamed.
-			if isAway := len(away) == i; len(away) < i-1 || isAway != (i == 200) {
-				t.Errorf("with %d names, %d are away", i, len(away))
+			_, away := layout.Shown(shred.Naming{})
+			// A streaming read may still go by the name before.
+			if !slices.Contains(filled, fmt.Sprint("n", i)) || !slices.Contains(filled, fmt.Sprint("n", i-1, "_int")) || len(away) != i-1 {
+				t.Fatalf("with %d names, version %d fills %v, and %d names are away", i, id, filled, len(away))
 			}
 		}
 	}

@@ -226,3 +226,32 @@ func TestFoldingGoesOnWhenLayoutsHaveNoRoom(t *testing.T) {
 		t.Errorf("the layout has %d bytes", bytes)
 	}
 }
+
+// staleSchemas would have all rows shredded again, until it has heard what the other nodes know.
+type staleSchemas struct {
+	noSchemas
+	synced bool
+}
+
+func (s *staleSchemas) Sync(context.Context) error {
+	s.synced = true
+	return nil
+}
+
+func (s *staleSchemas) Evolve(_ string, l tablefile.Layout, _ []*shred.Sighted) (tablefile.Layout, error) {
+	if !s.synced {
+		l.Version++
+		l.Refills = []shred.Refill{{Version: l.Version}}
+	}
+	return l, nil
+}
+
+func TestANodeWhoseRegistryIsBehindStartsNoBackfill(t *testing.T) {
+	g := newGrowth(t)
+	n := g.node()
+	n.Schemas = new(staleSchemas)
+	g.job(n, "a")
+	if refills := g.stored().Layout.Refills; len(refills) > 0 {
+		t.Errorf("the layout has the refills %+v", refills)
+	}
+}

@@ -240,6 +240,13 @@ func (g *Grower) commit(ctx context.Context, survey *shred.Survey) error {
 		return topic.ErrNotFound
 	}
 	next := l.grown(t, g.table.Layout, survey)
+	// A node that has not heard of the newest version would take the one before for the reader, and have all rows shredded for that.
+	if next.Refilled() != g.table.Layout.Refilled() {
+		if err := l.Sync(ctx); err != nil {
+			return err
+		}
+		next = l.grown(t, g.table.Layout, survey)
+	}
 	if next.Version == g.table.Layout.Version {
 		return nil
 	}
