@@ -32,10 +32,13 @@ A broker whose catalog is merely down learns of the restore from its end marks, 
 
 Statements lie under `checkpoints/`. A folder of their own would cost every sweep a listing, and every bucket policy a line.
 
-## A wrong guess
+## Wrong guesses
 
 That every disproved claim can be dropped. If the missing claim was sent and the stored one behind it was not, the stored one is all that bounds the offsets which may have been seen.
 Claims are dropped only if the bucket has all that was sent: `TestAGapWithoutProofStaysAHole`.
+
+That a witnessed claim need only bound the hole. If the lost segment held a late claim, the restore adopted the claims which that had cut, and put another event at an acknowledged offset, with no hole at all.
+A witnessed claim is now followed like a stored one: `TestAWitnessReplacesALostLateClaim`. A statement has only each band's newest, so the loss of all of an earlier term's late claims can still hide a cut. That was argued, and not run.
 
 ## Earlier restores count too
 
@@ -51,7 +54,7 @@ With two segments under way together, a restore from an old file then salvaged b
 It finds them by reading the trailers of what it would delete, and only while some table lags behind the horizon: one small GET for each segment, which was not measured under load.
 The catalog cannot say instead, since trimmed entries have no term. A copy stored by the sequencer would cost a PUT for every term, in every cluster.
 
-This also ends the doubt that a very short grace period could hide a cut: the late claims and the first segment that prove one are kept whatever the grace period. That is argued, and one scene of it is a test.
+This also ends the doubt that a very short grace period could hide a cut: the late claims and the first segment that prove one are kept whatever the grace period. That is only argued: no scene was found that shows the fault without the change.
 
 Claims from before level 5 say nothing of earlier commits, and that release swept its late claims. Folding them all during the upgrade would close that, but for a level 4 bucket that is restored directly. It was not built.
 

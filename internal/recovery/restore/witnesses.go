@@ -75,6 +75,14 @@ func (b *builder) hasNewStatements(ctx context.Context) (bool, error) {
 	return false, err
 }
 
+// witnessed returns the claims that brokers saw committed.
+func (b *builder) witnessed() (committed []*lane.BandEntry) {
+	for _, s := range b.statements {
+		committed = append(committed, s.Committed...)
+	}
+	return committed
+}
+
 // dropDisproved leaves no hole for the stranded claims that their sequencer never sent.
 func (b *builder) dropDisproved(sequels map[lane.Band]*claims.Sequel, anchored cluster.Era) {
 	// An era ends with a node that commits the stored claims in their sequencers' place.
@@ -100,12 +108,10 @@ func (b *builder) dropDisproved(sequels map[lane.Band]*claims.Sequel, anchored c
 
 // boundWitnessed has the offsets skipped that a broker saw committed, and of which the bucket has no trace.
 func (b *builder) boundWitnessed(context.Context) error {
-	for _, s := range b.statements {
-		for _, claim := range s.Committed {
-			if b.passesAllElse(claim) {
-				b.strand(claim, true)
-				b.lacksClaims = true
-			}
+	for _, claim := range b.witnessed() {
+		if b.passesAllElse(claim) {
+			b.strand(claim, true)
+			b.lacksClaims = true
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -19,8 +20,8 @@ import (
 )
 
 // claimIn returns the one that a segment has.
-func (w *world) claimIn(segment string) *lane.BandEntry {
-	return must(claims.Between(w.ctx, w.Store, 0, cluster.NoObjects, func(c *lane.BandEntry) bool { return c.Segment == segment }))[0]
+func (w *world) claimIn(name string) *lane.BandEntry {
+	return must(claims.Between(w.ctx, w.Store, 0, cluster.NoObjects, func(c *lane.BandEntry) bool { return c.Segment == name }))[0]
 }
 
 // testify stores a broker's statement, some eras after the present one.
@@ -212,4 +213,24 @@ func TestARestoreTellsOfLostImagesThatABrokerKnewOf(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Without the late claim, the bucket has only the two that were cut, in the other order.
+func TestAWitnessReplacesALostLateClaim(t *testing.T) {
+	w := newWorld(t)
+	w.Upload(w.a)
+	_, quick := w.Upload(w.a)
+	w.Must(quick())
+	before := w.consume()
+	writer := witness.NewLog()
+	writer.Committed(w.newest(0))
+	w.testify(writer, 0)
+	for _, object := range w.Store.Objects(segment.Folder) {
+		if segment.IsLate(object.Name) {
+			w.Must(w.Store.Delete(w.ctx, object.Name))
+		}
+	}
+
+	w.restore()
+	w.wantAllBack(before)
 }
