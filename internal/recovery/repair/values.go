@@ -98,6 +98,8 @@ func (r *run) planValue(ctx context.Context, item catalog.Item, original []byte,
 		return replace(access.NewTokenKey()), "made a new key; holders of bearer tokens must sign in again", nil
 	case groupstore.TombstoneKeys.Contains(item.Key):
 		return replace(groupstore.BlankTombstone(item.Key)), "wrote another; nothing depends on its value", nil
+	case item.Key == groupstore.SettingsKey:
+		return replace(groupstore.BlankSettings()), "dropped the settings of groups, so all have commit.durability=bucket; set them again", nil
 	case backup.IsHint(item.Key):
 		return replace(catalog.Delete(catalog.Key(item.Key))), "dropped the hint; nodes write it again", nil
 	}

@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +29,7 @@ import (
 const NoteFolder = "offsets/"
 
 const (
-	notePattern = NoteFolder + "%04x-%016x-"
+	notePattern = "%04x-%016x-"
 
 	maxParallelNoteReads = 256
 	// noteReadTries tells an object that is damaged from a read that went wrong.
@@ -168,8 +170,9 @@ func newestOf(notes []Note) map[string]Noted {
 
 // ParseNoteName returns the epoch of an object's Notes, and the highest of their revisions.
 func ParseNoteName(object string) (epoch uint16, newest catalog.Revision, ok bool) {
-	_, err := fmt.Sscanf(object, notePattern, &epoch, &newest)
-	return epoch, newest, err == nil
+	// At level 5 the names were not spread.
+	_, err := fmt.Sscanf(path.Base(object), notePattern, &epoch, &newest)
+	return epoch, newest, err == nil && strings.HasPrefix(object, NoteFolder)
 }
 
 // SetNoted commits what Notes have. An offset whose metadata has no room, as when others' has yet to shrink, does without.

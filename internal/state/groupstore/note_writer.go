@@ -8,8 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/base/wake"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -19,7 +18,11 @@ import (
 // What one broker's Notes may take of the store, however many groups it has.
 const (
 	// noteOverlap is after how long an upload no longer holds back the next.
-	noteOverlap    = 50 * time.Millisecond
+	noteOverlap = 50 * time.Millisecond
+	// Nor does the next begin before gatherPerNote has passed for each Note that shared the last, up to
+	// maxGather. So an idle broker writes at once, and a busy one ten times a second.
+	gatherPerNote  = 50 * time.Millisecond
+	maxGather      = 100 * time.Millisecond
 	maxNoteUploads = 4
 	maxNoteBytes   = 4 << 20
 	noteTimeout    = 5 * time.Second
@@ -40,6 +43,7 @@ type NoteWriter struct {
 
 type noteBatch struct {
 	payload []byte
+	notes   int
 	era     cluster.Era // the oldest
 	newest  catalog.Revision
 	stored  chan struct{}
@@ -61,6 +65,7 @@ func (w *NoteWriter) Add(note Note) (stored <-chan struct{}) {
 		return nil
 	}
 	w.next.payload = append(w.next.payload, encoded...)
+	w.next.notes++
 	w.next.era = min(w.next.era, note.Era)
 	w.next.newest = max(w.next.newest, note.Revision)
 	wake.Notify(w.added)
@@ -69,41 +74,52 @@ func (w *NoteWriter) Add(note Note) (stored <-chan struct{}) {
 
 // Run uploads until ctx ends.
 func (w *NoteWriter) Run(ctx context.Context) {
-	var uploads errgroup.Group
-	uploads.SetLimit(maxNoteUploads)
-	defer func() { _ = uploads.Wait() }() // a failed one has only confirmed nothing
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	places := make(chan struct{}, maxNoteUploads)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.added:
 		}
+		places <- struct{}{} // uploads end with ctx
+		batch := w.take()
+		if batch == nil {
+			<-places
+			continue
+		}
+
+		next := time.Now().Add(min(time.Duration(batch.notes-1)*gatherPerNote, maxGather))
 		ended := make(chan struct{})
-		uploads.Go(func() error {
-			defer close(ended)
-			return w.uploadNext(ctx)
+		uploads.Go(func() {
+			_ = w.upload(ctx, batch) // a failed one has only confirmed nothing
+			<-places
+			close(ended)
 		})
 		select {
 		case <-ended:
 		case <-time.After(noteOverlap):
 		}
+		_ = backoff.Sleep(ctx, time.Until(next)) // the loop ends with ctx
 	}
 }
 
-func (w *NoteWriter) uploadNext(ctx context.Context) error {
+func (w *NoteWriter) take() *noteBatch {
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	batch := w.next
 	w.next = nil
-	w.mu.Unlock()
-	if batch == nil {
-		return nil
-	}
+	return batch
+}
 
+func (w *NoteWriter) upload(ctx context.Context, batch *noteBatch) error {
 	ctx, cancel := context.WithTimeout(objstore.Foreground(ctx), noteTimeout)
 	defer cancel()
 	names := make([]string, noteNames)
 	for i := range names {
-		names[i] = fmt.Sprintf(notePattern, batch.era.Epoch(), batch.newest) + strings.ToLower(rand.Text()[:12])
+		name := fmt.Sprintf(notePattern, batch.era.Epoch(), batch.newest) + strings.ToLower(rand.Text()[:12])
+		names[i] = objstore.Spread(NoteFolder, name)
 	}
 	err := w.cluster.Leased(ctx, func(ctx context.Context) error {
 		_, err := objstore.PutAny(ctx, w.store, names, notesFormat.Seal(batch.payload))
