@@ -79,6 +79,7 @@ func (n *tenant) moveIn() {
 	must(0, admin.CommitAllOffsets(ctx, "group", first))
 	must(0, admin.CommitAllOffsets(ctx, "gone", first))
 	must(admin.DeleteGroup(ctx, "gone"))
+	n.setQuickCommits(n.t)
 	must(admin.AlterClientQuotas(ctx, []kadm.AlterClientQuotaEntry{{
 		Entity: kadm.ClientQuotaEntity{{Type: "client-id", Name: new("other")}}, Ops: []kadm.AlterClientQuotaOp{{Key: "producer_byte_rate", Value: 1e6}},
 	}}))

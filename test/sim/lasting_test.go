@@ -238,12 +238,17 @@ func commitTogether(t *testing.T, w *world, fetchEvery int32) error {
 // consumeInANewGroup runs a world of its own, in which each of four producers sends an event after each gap.
 // Its consumer polls for at most so many events, or for all if that is zero, and then commits.
 func consumeInANewGroup(t *testing.T, gap time.Duration, most int, options ...kgo.Opt) (waits, commits []time.Duration) {
+	return consumeInAPreparedWorld(t, func(*testing.T, *world) {}, gap, most, options...)
+}
+
+func consumeInAPreparedWorld(t *testing.T, prepare func(*testing.T, *world), gap time.Duration, most int, options ...kgo.Opt) (waits, commits []time.Duration) {
 	inBubble(t, func(t *testing.T) {
 		w := newWorld(&scenario{Brokers: 3, Compactors: 1, Grace: time.Minute})
 		w.restartAll(w.nodes)
 		defer w.end()
 		time.Sleep(5 * time.Second)
 		w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
+		prepare(t, w)
 		consumer := w.kafkaClient(append(options, kgo.ConsumeTopics("t"), kgo.ConsumerGroup("g"), kgo.DisableAutoCommit())...)
 		defer consumer.Close()
 		time.Sleep(10 * time.Second) // for the group to form
@@ -294,6 +299,26 @@ func TestEventsReachANewGroupThatCommitsEachEventWithinASecond(t *testing.T) {
 		verdict = fmt.Errorf("the p99 from producer to consumer is %v; commits: %s", p99, spread(commits))
 	}
 	knownbug.Shows(t, verdict)
+}
+
+// The group has committed in each partition before, since a first commit always takes a PUT.
+func TestEventsReachAQuickGroupThatCommitsEachEventWithinASecond(t *testing.T) {
+	prepare := func(t *testing.T, w *world) {
+		w.setQuickCommits(t)
+		time.Sleep(time.Second)
+		client := w.kafkaClient()
+		defer client.Close()
+		starts := kadm.Offsets{}
+		for p := range int32(surgePartitions) {
+			starts.AddOffset("t", p, 0, -1)
+		}
+		must(0, kadm.NewClient(client).CommitAllOffsets(t.Context(), "g", starts))
+	}
+	waits, commits := consumeInAPreparedWorld(t, prepare, 80*time.Millisecond, 1)
+	t.Logf("to the consumer: %s; commits: %s", spread(waits), spread(commits))
+	if p99 := delays(waits).p99(); p99 > time.Second || len(waits) < 1000 { // in simulated time
+		t.Errorf("of %d events, the p99 from producer to consumer is %v", len(waits), p99)
+	}
 }
 
 // The consumer has the versions by which a broker knows kafka-go, whose steps wait for no PUT.

@@ -2,7 +2,7 @@ package kafka
 
 // AlterConfigs, versions 0 to 2.
 //
-//   - Only topics can be altered. As in Kafka, a setting that the request leaves
+//   - Topics can be altered, and so can the settings of group_configs.go. As in Kafka, a setting that the request leaves
 //     out goes back to its default. That is refused if the table would lose rows early.
 
 import (
@@ -16,7 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-var errNotATopic = refusal{kerr.InvalidRequest, "only a topic's settings can be changed; a broker's are its flags"}
+var errBrokerSetting = refusal{kerr.InvalidRequest, "a broker's settings are its flags; only " + defaultDurabilitySetting + " can be changed, as the default of all brokers"}
 
 func (s *Server) alterConfigs(ctx context.Context, who *caller, req *kmsg.AlterConfigsRequest) *kmsg.AlterConfigsResponse {
 	resp := kmsg.NewPtrAlterConfigsResponse()
@@ -43,8 +43,13 @@ func (s *Server) alterConfigs(ctx context.Context, who *caller, req *kmsg.AlterC
 }
 
 func (s *Server) configure(ctx context.Context, who *caller, kind kmsg.ConfigResourceType, name string, validateOnly bool, edit func(topic.Config) error) error {
-	if kind != kmsg.ConfigResourceTypeTopic {
-		return cmp.Or[error](who.onCluster(access.AlterConfigs), errNotATopic)
+	switch {
+	case kind == kmsg.ConfigResourceTypeGroupConfig:
+		return s.configureGroup(ctx, who, name, validateOnly, edit)
+	case kind == kmsg.ConfigResourceTypeBroker && name == "":
+		return s.configureCluster(ctx, who, validateOnly, edit)
+	case kind != kmsg.ConfigResourceTypeTopic:
+		return cmp.Or[error](who.onCluster(access.AlterConfigs), errBrokerSetting)
 	}
 	return s.change(ctx, who, access.AlterConfigs, topicRef{name: name}, func(ctx context.Context, t *topic.Topic) error {
 		guarded, err := s.cfg.Deleter.GuardRows(ctx, t, edit)

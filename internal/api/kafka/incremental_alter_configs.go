@@ -2,7 +2,7 @@ package kafka
 
 // IncrementalAlterConfigs, versions 0 and 1.
 //
-//   - Only topics can be altered.
+//   - Topics can be altered, and so can the settings of group_configs.go.
 //   - Only the settings of listSettings can be appended to or subtracted from.
 
 import (

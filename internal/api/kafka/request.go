@@ -40,11 +40,11 @@ type request struct {
 	busy           time.Duration // the work done for it, if its caller has quotas
 	throttleMillis int32
 
-	produce *produceCall
-	turn    *ingest.Turn              // in which a Produce was read, if any
-	commit  *commitCall               // of an OffsetCommit that has been begun
-	offsets *kmsg.OffsetFetchResponse // of an OffsetFetch that was carried out ahead of its turn
-	passed  bool                      // lookAhead may go on behind it
+	produce   *produceCall
+	turn      *ingest.Turn              // in which a Produce was read, if any
+	commit    *commitCall               // of an OffsetCommit that has been begun
+	offsets   *kmsg.OffsetFetchResponse // of an OffsetFetch that was carried out ahead of its turn
+	keptAhead int                       // what either keeps until its turn
 }
 
 var requests = sync.Pool{New: func() any {

@@ -38,12 +38,12 @@ func TestOneClientsWritesAreNotAllAheadOfAnothers(t *testing.T) {
 		// In order of arrival, these would take over six seconds.
 		for i := range 100 {
 			eve.ID = fmt.Sprint(i)
-			go b.send(w.Context(), eve, groupstore.Write{Bytes: 256 << 10})
+			go func(eve limit.Client) { _, _ = b.send(w.Context(), eve, prompt, groupstore.Write{Bytes: 256 << 10}) }(eve)
 		}
 		time.Sleep(time.Millisecond)
 
 		began := time.Now()
-		must(b.send(w.Context(), bob, groupstore.Write{Bytes: 100}))
+		must(b.send(w.Context(), bob, prompt, groupstore.Write{Bytes: 100}))
 		if waited := time.Since(began); waited > 300*time.Millisecond {
 			w.Errorf("a small write waited %v", waited)
 		}

@@ -65,7 +65,7 @@ func (c *Coordinator) Heartbeat(ctx context.Context, name string, who membership
 	if name == "" {
 		return kerr.InvalidGroupID
 	}
-	return c.do(ctx, name, &call{heartbeat: true, run: func(g *group, now time.Time) error {
+	return c.do(ctx, name, &call{heartbeat: true, urgency: routine, run: func(g *group, now time.Time) error {
 		g.Roster.NoticeTopics(now, who.MemberID, g.topics)
 		return g.Roster.Heartbeat(now, who)
 	}})
@@ -80,7 +80,7 @@ func (c *Coordinator) ConsumerHeartbeat(ctx context.Context, name string, conn C
 		return membership.HeartbeatResponse{}, kerr.InvalidRequest
 	}
 	beat.FreshID = uuid.NewString()
-	k := call{heartbeat: true}
+	k := call{heartbeat: true, urgency: routine}
 	if beat.Subscribes() {
 		k.stale = always // its topics may be brand new
 	}

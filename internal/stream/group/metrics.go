@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	groups                          prometheus.Gauge
+	heldBack                        *prometheus.GaugeVec
 	offsets, txns, keys, bytes      prometheus.Counter
 	loads, failures, oldConnections prometheus.Counter
 	unpublished                     prometheus.Counter
@@ -17,7 +18,11 @@ func newMetrics(reg prometheus.Registerer) metrics {
 		return promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "tarn_group_" + name + "_total", Help: help})
 	}
 	return metrics{
-		groups:         promauto.With(reg).NewGauge(prometheus.GaugeOpts{Name: "tarn_group_loaded", Help: "Groups in this broker's memory."}),
+		groups: promauto.With(reg).NewGauge(prometheus.GaugeOpts{Name: "tarn_group_loaded", Help: "Groups in this broker's memory."}),
+		heldBack: promauto.With(reg).NewGaugeVec(prometheus.GaugeOpts{
+			Name: "tarn_group_held_back_by_commits",
+			Help: "1 for a group that lags because it waits for its commits. If its commit.durability is bucket, catalog cures that.",
+		}, []string{"group", "commit_durability"}),
 		offsets:        counter("offsets", "Offsets that clients asked to commit."),
 		txns:           counter("catalog_txns", "Catalog transactions sent for groups."),
 		keys:           counter("catalog_keys", "Writes and deletions in those transactions."),

@@ -66,10 +66,11 @@ func TestASeekWaitsForItsNoteWhileTheStoreIsWell(t *testing.T) {
 		}
 		stall()
 		commit.Offsets, commit.Arrived = offsetIn(2, 10), time.Now()
-		_, receipt, err := b.BeginCommit(w.Context(), "g", commit)
-		w.expectOutcome(errors.Join(err, b.Confirm(w.Context(), receipt)), nil)
+		commit.Context, commit.Group = w.Context(), "g"
+		outcome := b.BeginCommits(commit)[0]
+		w.expectOutcome(errors.Join(outcome.Err, b.Confirm(w.Context(), outcome.Receipt)), nil)
 		select {
-		case <-receipt.note.stored:
+		case <-outcome.Receipt.notes[0].stored:
 		default:
 			w.Error("a seek is confirmed that only the catalog has")
 		}

@@ -9,7 +9,6 @@ package group
 // Each seek waits for the bucket, but only for its note, which takes a third of the time of an image.
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -34,19 +33,20 @@ type seekRun struct {
 	confirmed  bool      // its last seek was confirmed by the last look
 }
 
-// continuesSeeks reports whether a commit may be the next of a run, before anything is known of its group.
-func (commit *Commit) continuesSeeks() bool {
+// MustGoAlone reports whether a commit may be the next of a run, before anything is known of its group.
+func (commit *Commit) MustGoAlone() bool {
 	return commit.SeeksOneByOne && commit.Positioning && len(commit.Offsets) == 1 && !commit.fromOutside()
 }
 
-// doSeek is do for a commit that continuesSeeks. Its client would neither send it again nor take it elsewhere, so it is
+// doSeek is do for a commit that MustGoAlone. Its client would neither send it again nor take it elsewhere, so it is
 // decided here, as often as that fails. Each decision checks its age and its member anew, as if it had only just arrived.
-func (c *Coordinator) doSeek(ctx context.Context, name string, k *call) error {
+func (c *Coordinator) doSeek(k *call) error {
+	ctx := k.ctx
 	k.takesGroup = true
 	deadline := time.Now().Add(seekTimeout)
 	pause := backoff.Backoff{Min: minResendPause, Max: maxResendPause}
 	for {
-		err := c.do(ctx, name, k)
+		err := c.do(ctx, k.group, k)
 		if !errors.Is(err, kerr.CoordinatorNotAvailable) || ctx.Err() != nil || !time.Now().Before(deadline) || pause.Wait(ctx) != nil {
 			return err
 		}
@@ -84,7 +84,7 @@ func (g *group) expireSeeks(now time.Time) {
 		g.endSeeks()
 	default:
 		// The client's time begins only when the last seek has been answered.
-		run.confirmed = g.c.inBucket(g.name, g.durability.milestone) && g.c.isNoted(g.name, g.durability.noting.last)
+		run.confirmed = g.c.hasCopies(g.name, copies{milestone: g.durability.milestone, notes: g.durability.noting.unstored})
 		run.due = now.Add(SeekGap)
 	}
 }

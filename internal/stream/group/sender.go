@@ -19,8 +19,9 @@ import (
 // What one broker's groups may take of the catalog, however many they are.
 const (
 	minTxnGap      = 5 * time.Millisecond
+	maxTxnGap      = 25 * time.Millisecond
 	bytesPerSecond = 4 << 20
-	maxTxnWrites   = catalog.MaxOps - groupstore.MaxWriteOps - 1 // one part asks about the topics
+	maxTxnWrites   = catalog.MaxOps - groupstore.MaxWriteOps - 2 // two parts ask about the topics and the settings
 	maxTxnBytes    = catalog.MaxBytes * 3 / 4
 )
 
@@ -30,9 +31,35 @@ const (
 	maxResendPause = 500 * time.Millisecond
 )
 
+// An urgency says how long a write may wait for others to share its transaction. The wait
+// counts from the start of the last transaction, so an idle coordinator writes at once.
+type urgency int
+
+const (
+	// routine is for heartbeats, and for commits that will wait far longer for their note.
+	routine urgency = iota - 1
+	// prompt is for all else, and waits for minTxnGap.
+	prompt
+	// immediate is for a consumer that does nothing until the catalog has its commit. A
+	// coordinator has one transaction under way at a time, so these slow down with the catalog.
+	immediate
+)
+
+func urgencyOfAll(calls []*call) urgency {
+	if len(calls) == 0 {
+		return prompt
+	}
+	most := routine
+	for _, k := range calls {
+		most = max(most, k.urgency)
+	}
+	return most
+}
+
 // A pendingWrite is one group's write on its way to the catalog.
 type pendingWrite struct {
 	groupstore.Write
+	urgency  urgency
 	done     chan struct{}
 	revision catalog.Revision
 	err      error
@@ -67,7 +94,7 @@ func (t *turns) of(client limit.Client) *semaphore.Weighted {
 }
 
 // send commits w together with what other groups have to write just now.
-func (c *Coordinator) send(ctx context.Context, client limit.Client, w groupstore.Write) (catalog.Revision, error) {
+func (c *Coordinator) send(ctx context.Context, client limit.Client, urgency urgency, w groupstore.Write) (catalog.Revision, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	turn, weight := c.turns.of(client), int64(min(max(w.Bytes, minWriteBytes), turnBytes))
@@ -76,7 +103,7 @@ func (c *Coordinator) send(ctx context.Context, client limit.Client, w groupstor
 	}
 	defer turn.Release(weight)
 
-	p := &pendingWrite{Write: w, done: make(chan struct{})}
+	p := &pendingWrite{Write: w, urgency: urgency, done: make(chan struct{})}
 	select {
 	case c.writes <- p:
 	case <-ctx.Done():
@@ -88,14 +115,14 @@ func (c *Coordinator) send(ctx context.Context, client limit.Client, w groupstor
 
 // insist is send for a write whose failure its client would drop in silence. While the outcome is unknown
 // it sends the same compare-and-swap again. At most one of them applies, and none after any other write.
-func (c *Coordinator) insist(ctx context.Context, client limit.Client, w groupstore.Write) (catalog.Revision, error) {
+func (c *Coordinator) insist(ctx context.Context, client limit.Client, urgency urgency, w groupstore.Write) (catalog.Revision, error) {
 	ctx, cancel := context.WithTimeout(ctx, seekTimeout)
 	defer cancel()
-	revision, err := c.send(ctx, client, w)
+	revision, err := c.send(ctx, client, urgency, w)
 	unknown := errors.Is(err, catalog.ErrUnknown) || errors.Is(err, context.DeadlineExceeded)
 	pause := backoff.Backoff{Min: minResendPause, Max: maxResendPause}
 	for unknown && pause.Wait(ctx) == nil {
-		revision, err = c.send(ctx, client, w)
+		revision, err = c.send(ctx, client, urgency, w)
 		if errors.Is(err, catalog.ErrConflict) {
 			revision, err = w.Landed(ctx, c.cfg.Catalog)
 		}
@@ -104,8 +131,44 @@ func (c *Coordinator) insist(ctx context.Context, client limit.Client, w groupst
 	return revision, err
 }
 
+// A load is the writes of one transaction.
+type load struct {
+	writes  []*pendingWrite
+	bytes   int
+	deletes bool
+	urgency urgency
+	sent    time.Time
+}
+
+// add reports whether there was room for p.
+func (l *load) add(p *pendingWrite) bool {
+	if len(l.writes) == maxTxnWrites || l.bytes+p.Bytes > maxTxnBytes || l.deletes && p.Deletes() {
+		return false
+	}
+	l.writes = append(l.writes, p)
+	l.bytes += p.Bytes
+	l.deletes = l.deletes || p.Deletes()
+	l.urgency = max(l.urgency, p.urgency)
+	return true
+}
+
+// nextDue returns when the transaction after l may be sent.
+func (l *load) nextDue(next urgency) time.Time {
+	var gap time.Duration
+	switch next {
+	case routine:
+		// The more writes have met, the more a wait gathers.
+		gap = min(time.Duration(len(l.writes))*minTxnGap, maxTxnGap)
+	case prompt:
+		gap = minTxnGap
+	case immediate:
+	}
+	return l.sent.Add(max(gap, time.Duration(l.bytes)*time.Second/bytesPerSecond))
+}
+
 // carry commits writes until ctx ends.
 func (c *Coordinator) carry(ctx context.Context) {
+	var last load
 	var next *pendingWrite // taken, but not yet in a transaction
 	for {
 		if next == nil {
@@ -115,33 +178,58 @@ func (c *Coordinator) carry(ctx context.Context) {
 				return
 			}
 		}
-		var load []*pendingWrite
-		bytes, deletes := 0, false
-		for next != nil && len(load) < maxTxnWrites && bytes+next.Bytes <= maxTxnBytes && !(deletes && next.Deletes()) {
-			load, bytes, deletes = append(load, next), bytes+next.Bytes, deletes || next.Deletes()
-			select {
-			case next = <-c.writes:
-			default:
-				next = nil
-			}
+		current := load{urgency: routine}
+		for next != nil && current.add(next) {
+			next = c.awaitWrite(ctx, last.nextDue(current.urgency))
 		}
-		began := time.Now()
-		c.commit(ctx, load)
-		_ = backoff.Sleep(ctx, max(minTxnGap, time.Duration(bytes)*time.Second/bytesPerSecond)-time.Since(began))
+		if next != nil { // the load is full, so there is nothing to gather
+			_ = backoff.Sleep(ctx, time.Until(last.nextDue(max(current.urgency, prompt))))
+		}
+		current.sent = time.Now()
+		c.commit(ctx, current.writes)
+		last = current
 	}
 }
 
-// commit sends one transaction. Once a write has succeeded, this broker knows of every topic that was deleted before it.
+// awaitWrite returns a write that is waiting, or comes before a deadline, or else nil.
+func (c *Coordinator) awaitWrite(ctx context.Context, deadline time.Time) *pendingWrite {
+	select {
+	case p := <-c.writes:
+		return p
+	default:
+	}
+	wait := time.Until(deadline)
+	if wait <= 0 {
+		return nil
+	}
+	select {
+	case p := <-c.writes:
+		return p
+	case <-time.After(wait):
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// commit sends one transaction. Once a write has succeeded, this broker
+// knows of every topic that was deleted before it, and of every setting that was changed.
 func (c *Coordinator) commit(ctx context.Context, load []*pendingWrite) {
 	var txn catalog.Txn
 	for _, p := range load {
 		txn.Parts = append(txn.Parts, p.Part)
 	}
-	// The guard is a part of its own, so that a deletion fails no write.
-	txn.Parts = append(txn.Parts, catalog.Part{If: []catalog.Cond{c.cfg.Topics.Current().Guard()}})
+	// Each guard is a part of its own, so that a change fails no write.
+	topicsGuard, settingsGuard := len(load), len(load)+1
+	txn.Parts = append(txn.Parts,
+		catalog.Part{If: []catalog.Cond{c.cfg.Topics.Current().Guard()}},
+		catalog.Part{If: []catalog.Cond{c.settings.Load().Guard()}},
+	)
 	result, err := c.cfg.Cluster.Commit(ctx, cluster.NoObjects, txn)
 	c.metrics.txns.Inc()
-	if err == nil && !result.Parts[len(load)].Applied {
+	if err == nil && !result.Parts[settingsGuard].Applied {
+		c.learnSettings(ctx)
+	}
+	if err == nil && !result.Parts[topicsGuard].Applied {
 		err = c.learnOfDeletions(ctx)
 	}
 	for i, p := range load {

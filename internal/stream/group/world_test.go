@@ -165,11 +165,12 @@ func (b *broker) Commit(ctx context.Context, name string, conn Connection, who m
 func (b *broker) connect() Connection { return b.Accept() }
 
 func (b *broker) carryOut(ctx context.Context, name string, commit Commit) ([]error, error) {
-	each, receipt, err := b.BeginCommit(ctx, name, commit)
-	if err != nil {
-		return nil, err
+	commit.Context, commit.Group = ctx, name
+	outcome := b.BeginCommits(commit)[0]
+	if outcome.Err != nil {
+		return nil, outcome.Err
 	}
-	return each, b.Confirm(ctx, receipt)
+	return outcome.Each, b.Confirm(ctx, outcome.Receipt)
 }
 
 // persist calls try until it succeeds, as a client would.
