@@ -32,6 +32,8 @@ A broker whose catalog is merely down learns of the restore from its end marks, 
 
 Statements lie under `checkpoints/`. A folder of their own would cost every sweep a listing, and every bucket policy a line.
 
+The outside check's two scenarios were played again with the same seed, once each, and no restore left a hole. That seed does not fix the timing, so the tests in simulated time are the better evidence.
+
 ## Wrong guesses
 
 That every disproved claim can be dropped. If the missing claim was sent and the stored one behind it was not, the stored one is all that bounds the offsets which may have been seen.
