@@ -41,7 +41,14 @@ So `live` and the table still agree under every name that is shown, and nothing 
 - Inheriting aliases only from the version just before missed a union's branch that was away for some versions.
 - A lenient second reading for rows without an error, and a strict one for the others, changed a row's error at each backfill. A property test found that. The lenient one now always comes first.
 - A default of null was taken for no default, so an older version's default showed. The random histories against stock decoders (`test/interop/histories`) found that in their first hundred, with two more faults: a valid long beside an inferred double was an error of its row, and an empty list as a default withheld its members' names.
+- A record that enters a union keeps its struct, so its old members lie beside the branches. The branch was first known by that struct's name, and a member of the same name took it for itself.
+
+## What was checked
+
+300 random histories of JSON, Avro and Protobuf were folded by the previous release's code, then related and backfilled by this one, in memory. Every event kept its bytes.
+Those with a schema and no inferred column showed under each name what a new table shows. Of the 75 with a JSON Schema, 16 lost a name for good.
 
 ## What it costs
 
 Old names after a rename, automatic columns for values without an id, and one reading of every table file after the upgrade. A changed default now takes its name away for a backfill.
+The package has about as many lines as before: what the guesses took, the cases that are now read rightly take again.

@@ -71,7 +71,7 @@ func (r *relater) relateStruct(target *column.Node, parents []occurrence) {
 	}
 	for _, g := range groups {
 		r.resolve(g, versions)
-		r.feedName(g, r.claim(g))
+		r.nameColumn(g)
 	}
 	for _, alike := range groupBy(unnamed, func(m *member) []string { return []string{fmt.Sprint(m.stored.Column)} }) {
 		id := alike[0].stored.Column
@@ -105,7 +105,27 @@ func donorsIn(id int, members []*member) (donors []donor) {
 
 func byDonorRank(a, b donor) int { return byRank(a.occurrence, b.occurrence) }
 
-// claim decides which column is to have g's name. It adds a Claim to the layout, unless that goes without saying.
+// nameColumn has all versions fill the column that is to have g's name. It adds a Claim to the layout, unless that goes without saying.
+func (r *relater) nameColumn(g *group) {
+	claim := r.claim(g)
+	lackingBefore := len(r.lacking)
+	r.feedName(g, claim)
+	if slices.Contains(r.membersOf(r.lacking[lackingBefore:]), claim.Column) {
+		claim.Parts = sortedSet(append(g.parts(), claim.Column))
+	}
+	if r.unbranched[claim.Column] {
+		claim.Doubt = doubtBranch
+	}
+
+	n := typedNode(r.tree, claim.Column)
+	isElsewhere := func(s donor) bool { return s.stored.Column != claim.Column }
+	isPlain := n != nil && n.Name == claim.Name && len(g.columns) == 1 && !slices.ContainsFunc(g.donors, isElsewhere)
+	if !isPlain || claim.isWithheld() {
+		r.layout.Claims = append(r.layout.Claims, claim)
+	}
+}
+
+// claim decides which column that is.
 func (r *relater) claim(g *group) Claim {
 	before := r.claimBefore(g)
 	next := Claim{Parent: g.parent.ID, Name: before.Name, RenamedTo: g.renamedTo}
@@ -129,13 +149,6 @@ func (r *relater) claim(g *group) Claim {
 		next.Was, next.Since = before.Was, before.Since
 	case r.mayKeep(g, before.Column, next.Column):
 		next.Was, next.Since = before.Column, r.layout.Version
-	}
-
-	n := typedNode(r.tree, next.Column)
-	isElsewhere := func(s donor) bool { return s.stored.Column != next.Column }
-	isPlain := n != nil && n.Name == next.Name && len(g.columns) == 1 && !slices.ContainsFunc(g.donors, isElsewhere)
-	if !isPlain || next.isWithheld() {
-		r.layout.Claims = append(r.layout.Claims, next)
 	}
 	return next
 }
@@ -196,17 +209,23 @@ func (r *relater) isTextForOtherType(g *group, holder int) bool {
 		return false
 	}
 
-	// Another type of event may give the name any type, and wide decimals are always digits.
-	isExcused := isID || f.Kind == column.Decimal
+	allDecimals, anyFloating, anyOther := true, false, false
 	for _, s := range g.donors {
 		other := inText(s)
-		isAlike := other.Kind == f.Kind && (other.Wire == wireUnion) == (f.Wire == wireUnion) || isAnyNumber(other.Kind) && isAnyNumber(f.Kind) || formOf(other) == formNull
-		if !isAlike && r.reads(newest.in, s.in) {
+		isAlike := other.Kind == f.Kind && (other.Wire == wireUnion) == (f.Wire == wireUnion) || isAnyNumber(other.Kind) && isAnyNumber(f.Kind)
+		switch {
+		case formOf(other) == formNull:
+		case isAlike:
+			allDecimals = allDecimals && other.Kind == column.Decimal
+			anyFloating = anyFloating || isFloating(other.Kind)
+		case r.reads(newest.in, s.in):
 			return true
+		default:
+			anyOther = true
 		}
-		isExcused = isExcused || !isAlike
 	}
-	return !isExcused
+	// Another type of event may give the name any type, and wide decimals are always digits.
+	return !(anyOther || allDecimals || isID && anyFloating)
 }
 
 func isAnyNumber(k column.Kind) bool { return isNumber(k) || k == column.Decimal }
@@ -250,6 +269,12 @@ func (r *relater) mixOf(g *group, present int) mix {
 		newest := g.donors[len(g.donors)-1].leaf().stored.value()
 		wantsIntegers = isInteger(newest.Kind) || newest.Allows == column.Long
 	}
+	var outgrown []int // the doubles that were made for the name, and would round some integer
+	for _, n := range g.parent.Children {
+		if leaf := innermost(*n.Column); wantsIntegers && r.wasMadeFor(g, n.ID) && leaf.Kind == column.Double && r.drifted[leaf.ID] {
+			outgrown = append(outgrown, n.ID)
+		}
+	}
 	if slices.ContainsFunc(g.donors, func(s donor) bool { return s.stored.Column != g.columns[0] }) {
 		r.history.recall() // for the units
 	}
@@ -263,7 +288,7 @@ func (r *relater) mixOf(g *group, present int) mix {
 				leaf.form = formPlain
 			}
 			// A double that JSON has outgrown may have had only integers. If not, the long is outgrown in turn.
-			if leaf := next.leaf(); wantsIntegers && language == JSON && leaf.form == formDrifted && leaf.Kind == column.Double {
+			if leaf := next.leaf(); wantsIntegers && language == JSON && (leaf.form == formDrifted || len(outgrown) > 0) && leaf.Kind == column.Double {
 				leaf.Kind = column.Long
 				leaf.form = formPlain
 			}
@@ -274,10 +299,16 @@ func (r *relater) mixOf(g *group, present int) mix {
 		}
 	}
 	// A column that was made for drifting values can meet others that it has no place for.
-	if present != 0 && !slices.Contains(g.columns, present) && len(r.drifted) > 0 {
+	if present != 0 && !slices.Contains(g.columns, present) && !slices.Contains(outgrown, present) && len(r.drifted) > 0 {
 		m.sorts = append(m.sorts, r.sortOf(nil, r.tree.Node(present)))
 	}
 	return m
+}
+
+// wasMadeFor reports whether an earlier Relate has added a column to take g's name.
+func (r *relater) wasMadeFor(g *group, id int) bool {
+	name := r.old.Made[id]
+	return name != "" && sameInSQL(name, g.name)
 }
 
 // sortOfColumn returns what a column holds by the newest of g's donors that has values in it.

@@ -44,6 +44,26 @@ func (r *relater) feedName(g *group, claim Claim) {
 		slices.SortStableFunc(fed, byDonorRank)
 		r.feed(r.tree.Node(id), fed, false)
 	}
+	r.feedFormerHolders(g, claim, donors)
+}
+
+// feedFormerHolders does the same for the columns that were made to take g's name, and have lost it.
+func (r *relater) feedFormerHolders(g *group, claim Claim, donors []donor) {
+	for _, n := range g.parent.Children {
+		if !r.wasMadeFor(g, n.ID) || n.ID == claim.Column || slices.Contains(g.columns, n.ID) {
+			continue
+		}
+		var copies []donor
+		for _, s := range donors {
+			switch {
+			case s.in.language == JSON && s.in.isNative && !s.lent:
+				r.echoInto(n, s)
+			case s.in.language != JSON && s.unit() == "":
+				copies = append(copies, s)
+			}
+		}
+		r.feed(n, copies, false)
+	}
 }
 
 // noteRetold looks out for a holder that copies a new Protobuf column, which older rows may have among their leftovers.

@@ -186,10 +186,11 @@ type Field struct {
 	open bool
 
 	// These are set only for Relate. fallback is the default of an Avro enum.
-	declared *declaration
-	fallback string
-	typeName string // of a named Avro type, in full
-	isChosen bool   // see echoWithin
+	declared  *declaration
+	fallback  string
+	typeName  string // of a named Avro type, in full
+	standsFor int    // the column of the branch that a bare value is shown in: see wrapInto
+	isChosen  bool   // see echoWithin
 
 	// borrowed is set only on a Shredder's copies: the value's own schema does not ask for this field.
 	borrowed bool

@@ -41,9 +41,10 @@ type Claim struct {
 type doubt uint8
 
 const (
-	noDoubt    doubt = iota
-	doubtField       // some rows have a member that may be the field, or may not
-	doubtType        // it is no text, and only text holds all that it has been
+	noDoubt     doubt = iota
+	doubtField        // some rows have a member that may be the field, or may not
+	doubtType         // it is no text, and only text holds all that it has been
+	doubtBranch       // it is a union, with no branch for a type that it has had
 )
 
 // isWithheld reports whether c's name is away whatever the table's rows are.
@@ -85,6 +86,7 @@ const (
 	reasonRenamed  = "the field has been renamed %s, which has its values"
 	reasonField    = "the schemas do not tell which field of older rows it is"
 	reasonType     = "its type does not hold all the values that it has had, and text does"
+	reasonBranch   = "its union has no branch for a type that it has had"
 	reasonTwin     = "engines cannot tell it from another field's name, so its column has its id after it"
 )
 
@@ -301,6 +303,8 @@ func (c Claim) reason(path string) string {
 		return fmt.Sprintf(reasonRenamed, dotted(path, c.RenamedTo))
 	case c.Doubt == doubtType:
 		return reasonType
+	case c.Doubt == doubtBranch:
+		return reasonBranch
 	}
 	return reasonField
 }

@@ -349,6 +349,8 @@ type relater struct {
 	retold  []int  // the columns that copy a new one, which rows with leftovers may gain
 	lacking []int  // the columns that some plan should fill, and cannot
 
+	unbranched map[int]bool // the members with a union that has no branch for some version's value
+
 	lastJSON int                   // the rank of the newest plan for JSON
 	families map[Type]map[int]bool // those of each language
 	lowered  map[int][]occurrence  // by the column of a branch, the bare records that are shown in it
@@ -371,7 +373,7 @@ func newRelater(old, l Layout, tree *column.Tree, schemas map[int]Schema) *relat
 	r := &relater{
 		old: old, tree: tree, schemas: schemas, history: newHistory(l, slices.Collect(maps.Values(schemas))),
 		claimed: map[jsonMember]Claim{}, paths: map[string]bool{}, drifted: setOf(l.Drifted), numbers: l.onlyNumbers(),
-		lastJSON: inferredPlan, families: map[Type]map[int]bool{}, lowered: map[int][]occurrence{},
+		unbranched: map[int]bool{}, lastJSON: inferredPlan, families: map[Type]map[int]bool{}, lowered: map[int][]occurrence{},
 		bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes, charged: map[int]bool{},
 		protobufSchemas: protobufHistory(schemas),
 	}

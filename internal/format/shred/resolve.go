@@ -2,6 +2,7 @@ package shred
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -108,7 +109,7 @@ func (r *relater) nameMembers(versions []*version) {
 	}
 	for _, v := range versions {
 		for _, m := range v.members {
-			n := typedNode(r.tree, m.stored.Column)
+			n := typedNode(r.tree, cmp.Or(m.stored.standsFor, m.stored.Column))
 			switch {
 			case n == nil && !spellings[m.name]:
 				continue

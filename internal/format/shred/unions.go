@@ -137,6 +137,7 @@ func (r *relater) wrapInto(to *column.Node, s, newest donor) (versions []donor) 
 	branch, found := branchForValue(newest.occurrence, s.occurrence)
 	if !found || s.plan == inferredPlan {
 		r.lacking = append(r.lacking, to.ID)
+		r.unbranched[memberOf(to)] = true
 		return nil
 	}
 	if from.ID == to.ID { // an optional record has the same struct, and its members stay there
@@ -152,6 +153,7 @@ func (r *relater) wrapInto(to *column.Node, s, newest donor) (versions []donor) 
 		only := *value.value()
 		only.Name = named.Name
 		only.Column = value.Column
+		only.standsFor = branch.stored.Column
 		only.fullName = named.fullName
 		only.declared = named.declared
 		return &Field{Kind: column.Struct, Wire: wireUnion, Column: value.Column, Fields: []*Field{&only}}

@@ -108,6 +108,8 @@ func TestANameIsOnTextOnlyIfItsNewestTypeIsText(t *testing.T) {
 
 	newNamedTable(t, avroField("id", `"string"`), avroField("id", `"long"`)).want("id", "away")
 
+	newNamedTable(t).fold(`{"tip":1}`).register(protobufVersion("uint64 tip = 1;")).backfill().want("tip", "away")
+
 	// Two types of event do not read each other.
 	refund := shred.Schema{Text: avroRecord("Refund", `{"name":"total","type":"int"}`)}
 	newNamedTable(t, avroField("total", `"string"`), refund).fold("\x01\x02a", "\x02\x02").want("total", "string: a 1")
@@ -175,6 +177,11 @@ func TestAValueIsInItsBranchOnceItsFieldIsAUnion(t *testing.T) {
 	}
 }
 
+func TestAUnionThatLacksAFormerTypeSaysWhereItsValuesAre(t *testing.T) {
+	newNamedTable(t, avroField("n", `"boolean"`), avroField("n", `["string","int"]`)).fold("\x01\x01").
+		wantReason("n", "no branch for a type that it has had; look for its values in n_boolean, n_incomplete").want("n_boolean", "boolean: 1")
+}
+
 func TestAnAbsentProtobufFieldShowsItsReadersDefault(t *testing.T) {
 	for kind, want := range map[string]string{"uint64": "decimal(20, 0): ", "int32": "int: 0 1", "S": "string: NEW PAID"} {
 		version := func(label string) shred.Schema {
@@ -192,4 +199,25 @@ func TestAnAbsentProtobufFieldShowsItsReadersDefault(t *testing.T) {
 		return shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto2"; message R { optional int32 n = 1 [default = ` + n + `]; }`}
 	}
 	newNamedTable(t, proto2("3"), proto2("5")).fold("\x01\x00").want("n", "away")
+}
+
+// A running streaming read goes by the column that had the name when it began.
+func TestAColumnThatWasMadeForANameIsStillFilledOnceThatHasMovedOn(t *testing.T) {
+	newNamedTable(t, avroField("n", `"float"`), avroField("n", `"long"`)).fold("\x02\x02").want("n", "double: 1").
+		register(avroField("n", `"string"`)).fold("\x02\x04").backfill().want("n", "string: 1 2").want("n_double", "double: 1 2")
+}
+
+func TestANullStaysNullInARecordThatEntersAUnion(t *testing.T) {
+	inner := `{"name":"place","type":["null",` + avroRecord("Inner", `{"name":"lat","type":"int"}`) + `],"default":null}`
+	outer := avroRecord("Outer", inner+`,{"name":"n","type":"int"}`)
+	x := newNamedTable(t, avroField("place", outer)).fold("\x01\x00\x02", "\x01\x02\x06\x04").
+		register(avroField("place", `["null",`+outer+`,"string"]`)).backfill().want("place.Outer.place.lat", "int: null 3")
+	x.want("place.Outer.n", "int: 1 2")
+}
+
+func TestARenamedJSONNumberMovesToALongToo(t *testing.T) {
+	renamed := avroField("m", `"long","aliases":["n"]`)
+	newNamedTable(t).fold(`{"n":12}`).register(renamed).backfill().want("m", "double: 12").
+		fold(firstVersionsLong(1<<60+1)).backfill().want("m", fmt.Sprint("long: 12 ", float64(1<<60))).
+		fold(`{"n":1.5}`).backfill().want("m", "away")
 }

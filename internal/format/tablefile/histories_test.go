@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -146,4 +147,43 @@ func TestARecordThatEntersAndLeavesAUnionHasWhatItsReadersGet(t *testing.T) {
 // In this story a row has borrowed a message, which is then renamed and loses a member as the cluster is upgraded.
 func TestAnUpgradeKeepsABorrowedCellThatTheNewestVersionHasDropped(t *testing.T) {
 	tell(t, 9239, shred.Protobuf, true)
+}
+
+// One random record is written as a bare value and as a branch. Under the branch, both rows must have the same nulls and cells.
+func TestARecordThatAFieldsUnionTakesInLooksAsIfItWereWrittenThere(t *testing.T) {
+	eachHistory(t, func(t *testing.T, seed uint64) {
+		s := newStory(t, seed, shred.Avro, true)
+		record := s.versions[0]
+		field := record.model.parts[0].name // so that the record has a member of its own field's name
+		bare, index := record.schema.Text, ""
+		if s.oneIn(2) {
+			bare, index = `["null",`+bare+`]`, "\x02"
+		}
+		union, before, after := `["null","string",`+record.schema.Text+`]`, "", ""
+		if s.oneIn(2) {
+			bare, union = `{"type":"array","items":`+bare+`}`, `{"type":"array","items":`+union+`}`
+			before, after = "\x02", "\x00"
+		}
+		s.planted = map[int][]string{}
+		body := string(s.avro(nil, record.model, nil))
+		x := newNamedTable(t, avroField(field, bare)).fold("\x01" + before + index + body + after).
+			register(avroField(field, union)).fold("\x02" + before + "\x04" + body + after).backfill()
+
+		var batches []*batch
+		for _, f := range x.files {
+			footer := must(Open(f.data))
+			batches = append(batches, must(decoders.New().(*decoder).decode(footer, 0, footer.Groups[0].Of(f.data))))
+		}
+		branch := batches[0].tree.Node(x.namedColumn(field))
+		if branch.Kind == column.List {
+			branch = branch.Children[0]
+		}
+		branch = branch.Children[len(branch.Children)-1]
+		for leaf := branch.Lo; leaf < branch.Hi; leaf++ {
+			a, b := &batches[0].vectors[leaf], &batches[1].vectors[leaf]
+			if !slices.Equal(a.Def, b.Def) || !slices.Equal(a.Rep, b.Rep) || !slices.Equal(a.Numbers, b.Numbers) || !slices.Equal(a.Bytes, b.Bytes) {
+				t.Errorf("under %s, %s is %+v in the bare row, and %+v in the other", union, a.Leaf.Name, *a, *b)
+			}
+		}
+	})
 }

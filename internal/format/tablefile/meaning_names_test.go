@@ -68,7 +68,7 @@ func (s *story) checkNames(files []typedFile, progress shred.Progress) {
 	shown, away := s.layout.Shown(s.layout.Naming(progress))
 	for _, a := range away {
 		isRenamed := s.renaming && strings.Contains(a.Reason, "renamed") || s.language == shred.Avro && isPromotedBranch(a)
-		hasNoType := strings.Contains(a.Reason, "units") || strings.Contains(a.Reason, "and text does")
+		hasNoType := strings.Contains(a.Reason, "units") || strings.Contains(a.Reason, "and text does") || strings.Contains(a.Reason, "has no branch")
 		if progress.Settled >= s.layout.Version && !hasNoType && !isRenamed {
 			s.t.Fatalf("all rows have caught up, and %v", a)
 		}

@@ -321,7 +321,8 @@ func (s *story) inspectCaughtUp(data []byte) {
 	fresh, _ := write(s.t, s.layout, events, len(events))
 	for i, row := range readRows(s.t, fresh) {
 		e := s.events[events[i].Offset]
-		if !slices.EqualFunc(row.cells, e.seen, cell.equals) {
+		// The text of a borrowed message lists its fields as the version that lent them does.
+		if !e.ahead && !slices.EqualFunc(row.cells, e.seen, cell.equals) {
 			s.t.Fatalf("%q has the cells %v, and a new row has %v", e.Value, e.seen, row.cells)
 		}
 		if s.renaming && !e.ahead {
