@@ -1,5 +1,7 @@
 # Filling new columns in for old rows
 
+The rule that a row never loses a cell has since been [replaced](names-follow-the-decoder.md).
+
 ## The problem
 
 At 0abc5be, four events whose count and sums are 4, 13 and 72.5 gave 3, 8 and 50: one was folded before its schema, and one had a field before its schema did.

@@ -8,8 +8,6 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 |---|---|
 | `live` lacked two acknowledged events, about 2 s after a put-back of the catalog with paused nodes (promise 36) | Once, in `put-back-under-load` on seed 58207 of the outside check |
 | After many restores from files, a partition ended at 285 though 303 had been acknowledged. A partition that changed its slot may be the cause | Once in six random histories, which had 50 restores. [One cause is fixed](witnesses.md#earlier-restores-count-too) |
-| A JSON Schema table that was upgraded from level 4 kept Debezium's `Time` and `MicroTime` in one column, with no error, even in new rows. A fresh table splits them | Once, in one try |
-| After that upgrade, old rows with rounded integers got no `_kafka_extra`. The older column has the exact value | Four of 40 histories of schemas |
 | Deleted rows stayed for 396 s in a `compact,delete` table, during repeated restores (promise 100) | Once |
 | After a restore under load, a static member held four partitions for 80 s, read one, and never got 12,045 events (promise 30) | Once, on seed 91427 of the outside check, on a starved machine |
 | A librdkafka group of KIP-848 lacked 1,765 of 6,752 events 90 s after the faults had ended. One of its topics kept being made anew | Once in 21 groups |

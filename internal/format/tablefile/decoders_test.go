@@ -213,6 +213,16 @@ func TestANullStaysNullInARecordThatEntersAUnion(t *testing.T) {
 	x := newNamedTable(t, avroField("place", outer)).fold("\x01\x00\x02", "\x01\x02\x06\x04").
 		register(avroField("place", `["null",`+outer+`,"string"]`)).backfill().want("place.Outer.place.lat", "int: null 3")
 	x.want("place.Outer.n", "int: 1 2")
+
+	// The list has a null, a record with a null in it, and a whole one.
+	list := func(branches string) shred.Schema {
+		return avroField("place", `{"type":"array","items":["null",`+branches+`]}`)
+	}
+	items := func(branch string) string {
+		return "\x06" + "\x00" + branch + "\x00\x02" + branch + "\x02\x06\x04" + "\x00"
+	}
+	newNamedTable(t, list(outer)).fold("\x01" + items("\x02")).register(list(`"string",` + outer)).fold("\x02" + items("\x04")).
+		backfill().wantFilesAlikeInLastBranch("place")
 }
 
 func TestARenamedJSONNumberMovesToALongToo(t *testing.T) {

@@ -149,7 +149,7 @@ func TestAnUpgradeKeepsABorrowedCellThatTheNewestVersionHasDropped(t *testing.T)
 	tell(t, 9239, shred.Protobuf, true)
 }
 
-// One random record is written as a bare value and as a branch. Under the branch, both rows must have the same nulls and cells.
+// One random record is written as a bare value and as a branch. Under the branch, both rows must have the same cells.
 func TestARecordThatAFieldsUnionTakesInLooksAsIfItWereWrittenThere(t *testing.T) {
 	eachHistory(t, func(t *testing.T, seed uint64) {
 		s := newStory(t, seed, shred.Avro, true)
@@ -168,22 +168,27 @@ func TestARecordThatAFieldsUnionTakesInLooksAsIfItWereWrittenThere(t *testing.T)
 		body := string(s.avro(nil, record.model, nil))
 		x := newNamedTable(t, avroField(field, bare)).fold("\x01" + before + index + body + after).
 			register(avroField(field, union)).fold("\x02" + before + "\x04" + body + after).backfill()
-
-		var batches []*batch
-		for _, f := range x.files {
-			footer := must(Open(f.data))
-			batches = append(batches, must(decoders.New().(*decoder).decode(footer, 0, footer.Groups[0].Of(f.data))))
-		}
-		branch := batches[0].tree.Node(x.namedColumn(field))
-		if branch.Kind == column.List {
-			branch = branch.Children[0]
-		}
-		branch = branch.Children[len(branch.Children)-1]
-		for leaf := branch.Lo; leaf < branch.Hi; leaf++ {
-			a, b := &batches[0].vectors[leaf], &batches[1].vectors[leaf]
-			if !slices.Equal(a.Def, b.Def) || !slices.Equal(a.Rep, b.Rep) || !slices.Equal(a.Numbers, b.Numbers) || !slices.Equal(a.Bytes, b.Bytes) {
-				t.Errorf("under %s, %s is %+v in the bare row, and %+v in the other", union, a.Leaf.Name, *a, *b)
-			}
-		}
+		x.wantFilesAlikeInLastBranch(field)
 	})
+}
+
+// wantFilesAlikeInLastBranch compares the levels and cells of two files, in the last branch of a union or of a list's union.
+func (x *namedTable) wantFilesAlikeInLastBranch(name string) {
+	x.t.Helper()
+	var batches []*batch
+	for _, f := range x.files {
+		footer := must(Open(f.data))
+		batches = append(batches, must(decoders.New().(*decoder).decode(footer, 0, footer.Groups[0].Of(f.data))))
+	}
+	union := batches[0].tree.Node(x.namedColumn(name))
+	if union.Kind == column.List {
+		union = union.Children[0]
+	}
+	branch := union.Children[len(union.Children)-1]
+	for leaf := branch.Lo; leaf < branch.Hi; leaf++ {
+		a, b := &batches[0].vectors[leaf], &batches[1].vectors[leaf]
+		if !slices.Equal(a.Def, b.Def) || !slices.Equal(a.Rep, b.Rep) || !slices.Equal(a.Numbers, b.Numbers) || !slices.Equal(a.Bytes, b.Bytes) {
+			x.t.Errorf("%s is %+v in one file, and %+v in the other", a.Leaf.Name, *a, *b)
+		}
+	}
 }
