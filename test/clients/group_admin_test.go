@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 
@@ -50,6 +51,47 @@ func TestKafkaJSSetsEveryOffsetThoughItsCoordinatorIsStopped(t *testing.T) {
 		}
 		if set != many {
 			t.Fatalf("%d partitions of %d are set to %d", set, many, offset)
+		}
+	}
+}
+
+// A pause of the catalog can look like an absence to the coordinator. KafkaJS would drop its other seeks if that closed its connection.
+func TestAKafkaJSRewindOutlastsAPauseOfTheCatalog(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	const pause = 7 * time.Second
+	c := harness.Start(t, harness.Options{Brokers: 3})
+	c.CreateTopic(topic, partitions)
+	admin := start(t, []string{"node", "programs/reset_kafkajs.js"}, strings.Join(c.Info().Kafka, ","), topic)
+	monitor := kadm.NewClient(c.Client())
+	countSetTo := func(offset int64) (set int, err error) {
+		offsets, err := monitor.FetchOffsets(patiently(t), topic)
+		for _, o := range offsets[topic] {
+			if o.At == offset {
+				set++
+			}
+		}
+		return set, err
+	}
+
+	for round, offset := range []int64{9, 5, 1} {
+		_, err := fmt.Fprintln(admin.input, offset)
+		harness.Must(t, err)
+		harness.Eventually(t, func() error {
+			if set, err := countSetTo(offset); set == 0 {
+				return errors.Join(err, errors.New("no offset is set yet"))
+			}
+			return nil
+		})
+		c.Pause("catalog-0")
+		time.Sleep(pause)
+		c.Resume("catalog-0")
+
+		admin.await(t, round+1)
+		set, err := countSetTo(offset)
+		harness.Must(t, err)
+		if set != partitions {
+			t.Fatalf("%d partitions of %d are set to %d", set, partitions, offset)
 		}
 	}
 }

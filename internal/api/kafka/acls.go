@@ -80,7 +80,7 @@ func (s *Server) createACLs(ctx context.Context, who *caller, req *kmsg.CreateAC
 				valid = append(valid, a)
 			}
 		}
-		return s.cfg.Users.AddACLs(ctx, valid...)
+		return changeTarget(ctx, target{kind: allACLs}, func(ctx context.Context) error { return s.cfg.Users.AddACLs(ctx, valid...) })
 	})
 	resp := &kmsg.CreateACLsResponse{Results: make([]kmsg.CreateACLsResponseResult, len(invalid))}
 	for i, err := range invalid {
@@ -91,7 +91,7 @@ func (s *Server) createACLs(ctx context.Context, who *caller, req *kmsg.CreateAC
 
 func (s *Server) deleteACLs(ctx context.Context, who *caller, req *kmsg.DeleteACLsRequest) *kmsg.DeleteACLsResponse {
 	var deleted [][]access.ACL
-	failed := s.manage(ctx, who, access.Alter, func(ctx context.Context) (err error) {
+	failed := s.manage(ctx, who, access.Alter, func(ctx context.Context) error {
 		if len(req.Filters) > maxFilters {
 			return errFilters
 		}
@@ -99,8 +99,10 @@ func (s *Server) deleteACLs(ctx context.Context, who *caller, req *kmsg.DeleteAC
 		for _, f := range req.Filters {
 			filters = append(filters, filterOf(f))
 		}
-		deleted, err = s.cfg.Users.DeleteACLs(ctx, filters...)
-		return err
+		return changeTarget(ctx, target{kind: allACLs}, func(ctx context.Context) (err error) {
+			deleted, err = s.cfg.Users.DeleteACLs(ctx, filters...)
+			return err
+		})
 	})
 	resp := &kmsg.DeleteACLsResponse{Results: make([]kmsg.DeleteACLsResponseResult, len(req.Filters))}
 	for i := range resp.Results {

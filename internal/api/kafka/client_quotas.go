@@ -128,7 +128,7 @@ func (s *Server) alterClientQuotas(ctx context.Context, who *caller, req *kmsg.A
 	if denied == nil && len(changes) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, changeLimit)
 		defer cancel()
-		failed = s.cfg.Quotas.Alter(ctx, changes, req.ValidateOnly)
+		failed = changeTarget(ctx, target{kind: allQuotas}, func(ctx context.Context) error { return s.cfg.Quotas.Alter(ctx, changes, req.ValidateOnly) })
 	}
 
 	resp := new(kmsg.AlterClientQuotasResponse)

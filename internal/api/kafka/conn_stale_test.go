@@ -253,9 +253,9 @@ func TestAChangeStopsBetweenTwoTopicsAfterAnAbsence(t *testing.T) {
 	f := newFixture(t)
 	f.announce(route.Broker{ID: 8})
 	lapse := f.beListed()
-	veto := &staleVeto{router: f.cfg.Router, opened: time.Now()}
-	ctx := cluster.WithVeto(t.Context(), veto.check)
-	expect(t, "the first look", veto.check(ctx), nil)
+	stale := &staleness{c: &conn{server: f.Server}, sentAfter: time.Now()}
+	ctx := cluster.WithVeto(t.Context(), stale.checkAway)
+	expect(t, "the first look", stale.checkAway(ctx), nil)
 	lapse()
 	anyone := &caller{rights: must(access.OpenSession().Rights())}
 	resp := f.deleteTopics(ctx, anyone, &kmsg.DeleteTopicsRequest{TopicNames: []string{"t"}})
@@ -373,4 +373,28 @@ func TestAProduceWithoutIdempotenceThatAProxyHeldBackStaysOutOfANewerTopic(t *te
 		verdict = errors.New("the new topic has the old one's event")
 	}
 	knownbug.Shows(t, verdict)
+}
+
+func TestAfterAnAbsenceAMemberKeepsItsConnectionUntilItJoinsOrLeaves(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.announce(route.Broker{ID: 8})
+	lapse := f.beListed()
+	name := "g"
+	for f.cfg.Router.Current().Coordinator(name).ID != f.cfg.Router.Self().ID {
+		name += "g"
+	}
+	member, idle := f.dial(), f.dialWith("librdkafka", "2.16.1")
+	joined := ask[*kmsg.JoinGroupResponse](member, joinWith(name, 0))
+	expect(t, "the join", joined.ErrorCode, 0)
+	sync := &kmsg.SyncGroupRequest{Version: 2, Group: name, Generation: joined.Generation, MemberID: joined.MemberID}
+	expect(t, "the sync", ask[*kmsg.SyncGroupResponse](member, sync).ErrorCode, 0)
+
+	lapse()
+	f.beListed()
+	idle.expectClosed()
+	commit := commitOf(name, 5, joined.Generation, joined.MemberID, 0)
+	expect(t, "the member's commit", ask[*kmsg.OffsetCommitResponse](member, commit).Topics[0].Partitions[0].ErrorCode, 0)
+	member.send(&kmsg.LeaveGroupRequest{Group: name, MemberID: joined.MemberID})
+	member.expectClosed()
 }

@@ -24,14 +24,14 @@ func (r hungRouter) Sync(ctx context.Context) error {
 // A wait for a mutex heeds no context, and stops simulated time.
 func TestACheckOfAStaleVetoDoesNotWaitForAnother(t *testing.T) {
 	router := hungRouter{syncing: make(chan struct{})}
-	veto := &staleVeto{router: router}
-	go func() { _ = veto.check(t.Context()) }()
+	veto := &staleness{c: &conn{server: &Server{cfg: Config{Router: router}}}}
+	go func() { _ = veto.checkAway(t.Context()) }()
 	<-router.syncing
 
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	checked := make(chan error, 1)
-	go func() { checked <- veto.check(ended) }()
+	go func() { checked <- veto.checkAway(ended) }()
 	select {
 	case err := <-checked:
 		if err == nil {

@@ -17,7 +17,7 @@ func (s *Server) deleteGroups(ctx context.Context, who *caller, req *kmsg.Delete
 		who.nextChange()
 		err := who.onGroup(access.Delete, name)
 		if err == nil {
-			err = who.groups.ordered(func(conn group.Connection) error { return s.cfg.Groups.Delete(ctx, name, conn) })
+			err = who.groups.deleting(ctx, func(conn group.Connection) error { return s.cfg.Groups.Delete(ctx, name, conn) })
 		}
 		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupCode(err)})
 	}

@@ -73,7 +73,7 @@ func (s *Server) changeGroupSettings(ctx context.Context, validateOnly bool, cha
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeLimit)
 	defer cancel()
-	return s.cfg.Groups.Configure(ctx, change)
+	return s.cfg.Groups.Configure(whileWanted(ctx), change)
 }
 
 // editDurability applies a request's edit to a resource whose only setting has this name. An empty Durability is none.

@@ -25,7 +25,7 @@ func (s *Server) offsetDelete(ctx context.Context, who *caller, req *kmsg.Offset
 		}
 	}
 	var each []error
-	err := who.groups.ordered(func(conn group.Connection) (err error) {
+	err := who.groups.deleting(ctx, func(conn group.Connection) (err error) {
 		each, err = s.cfg.Groups.DeleteOffsets(ctx, req.Group, conn, partitions)
 		return err
 	})

@@ -23,6 +23,8 @@ type request struct {
 	correlation int32
 	who         *caller
 	arrived     time.Time
+	behind      bool       // an earlier one was unanswered when its first bytes were seen
+	stale       *staleness // nil unless it is an admin's change
 
 	body     []byte
 	frame    *codec.Frame // holds body, unless a handler may keep parts of that

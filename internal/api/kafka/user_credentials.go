@@ -97,7 +97,7 @@ func (s *Server) alterUsers(ctx context.Context, who *caller, req *kmsg.AlterUse
 			if c.err != nil {
 				return c.err
 			}
-			return s.cfg.Users.AlterUser(ctx, name, c.set, c.drop)
+			return changeTarget(ctx, target{aUser, name}, func(ctx context.Context) error { return s.cfg.Users.AlterUser(ctx, name, c.set, c.drop) })
 		}))
 		resp.Results = append(resp.Results, result)
 	}

@@ -300,3 +300,18 @@ func TestNoRequestThatAProxyHeldBackUndoesALaterCommit(t *testing.T) {
 		})
 	}
 }
+
+// KafkaJS would drop the rest of a rewind.
+func TestAnAbsenceRefusesNoCommitOfAMemberThatNoOtherBrokerHasServed(t *testing.T) {
+	simulate(t, func(w *world) {
+		a, b := w.start(blind), w.start(blind)
+		connection := a.connect()
+		w.commit(b, outside, 9) // so a has to take the group over, but with no members
+		member := w.form(a, "g", 1)[0]
+		a.wake()
+		if err := w.tryOver(a, connection, member, 5); err != nil {
+			w.Fatal(err)
+		}
+		w.expect(a, 5)
+	})
+}

@@ -52,7 +52,7 @@ func (c *Coordinator) place(name string, head groupstore.Head) route.Broker {
 	chosen := c.currentCoordinators()
 	keepers := chosen.brokers
 	if head.Seeks.Running {
-		keepers = chosen.routes.WithDrained(chosen.routes.Brokers, SeekLimit) // no planned move cuts the run short
+		keepers = chosen.routes.WithLingering(chosen.routes.Brokers, SeekLimit) // only a failure cuts the run short
 	}
 	owner := slices.IndexFunc(keepers, func(b route.Broker) bool { return b.ID == head.Owner.Broker })
 	if owner < 0 || head.Owner == (groupstore.Owner{}) {

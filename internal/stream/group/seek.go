@@ -21,7 +21,7 @@ import (
 const (
 	// SeekGap is how soon a client follows the answer to one seek with the next, at the latest.
 	SeekGap = time.Second
-	// SeekLimit is how long a run of seeks can keep its group at a broker that is stopping or drained.
+	// SeekLimit is how long a run of seeks can keep its group at a broker that is stopping, drained or slow.
 	// At one PUT for each, that is over a thousand partitions.
 	SeekLimit = 2 * time.Minute
 )

@@ -91,6 +91,42 @@ func (t *Table) WithDrained(brokers []Broker, within time.Duration) []Broker {
 	return brokers
 }
 
+// leftFor is the longest time that WithLingering may be asked about.
+const leftFor = 5 * time.Minute
+
+// WithLingering returns brokers, and after them any others that can probably still finish what they have begun:
+// those that were drained or found slow less than within ago, and those whose lease has only just run out.
+func (t *Table) WithLingering(brokers []Broker, within time.Duration) []Broker {
+	brokers = t.WithDrained(brokers, within)
+	for b, since := range t.from.left {
+		// After a stall of the catalog, living brokers list themselves again one by one.
+		limit := disputedFor
+		if t.from.avoids(b.ID) {
+			limit = within
+		}
+		if time.Since(since) < limit {
+			brokers = including(brokers, b)
+		}
+	}
+	return brokers
+}
+
+// noteLeft is for a view that replaces before.
+func (v *view) noteLeft(before *view) {
+	v.left = map[Broker]time.Time{}
+	for b, since := range before.left {
+		if time.Since(since) < leftFor {
+			v.left[b] = since
+		}
+	}
+	for _, b := range before.members {
+		v.left[b] = time.Now()
+	}
+	for _, b := range v.members {
+		delete(v.left, b)
+	}
+}
+
 func including(brokers []Broker, extra Broker) []Broker {
 	if slices.ContainsFunc(brokers, func(b Broker) bool { return b.ID == extra.ID }) {
 		return brokers

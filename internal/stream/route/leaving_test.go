@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/state/health"
 )
 
 func TestAStoppingBrokerHasNoLanesButCanStillBeListed(t *testing.T) {
@@ -70,5 +72,31 @@ func TestADrainedBrokerCanBeListedForAWhileUnlessItIsSlowOrGone(t *testing.T) {
 		stopOther()
 		time.Sleep(2 * brokerTTL)
 		expect("when it has gone", 1)
+	})
+}
+
+func TestABrokerLingersWhileItIsAvoidedAndForAMomentAfterItsLeaseHasEnded(t *testing.T) {
+	onRoll(t, func(t *testing.T, r *roll) {
+		slow, silent := r.all[0], r.all[1]
+		r.SetShares(func(broker int32) int {
+			if broker == slow.ID {
+				return 0
+			}
+			return health.FullShare
+		}, func(int32) bool { return false })
+		r.unlist(silent)
+		expect := func(when string, want ...Broker) {
+			t.Helper()
+			got := r.Current().WithLingering(nil, time.Minute)
+			slices.SortFunc(got, func(a, b Broker) int { return int(a.ID - b.ID) })
+			if !slices.Equal(got, want) {
+				t.Errorf("%s, %v linger", when, got)
+			}
+		}
+		expect("at first", slow, silent)
+		time.Sleep(disputedFor)
+		expect("after a moment", slow)
+		time.Sleep(time.Minute)
+		expect("in the end")
 	})
 }
