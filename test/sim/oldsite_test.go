@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,16 +15,22 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// cutOffFromTheStore fails every node's requests until mend is called.
-func (l *ledger) cutOffFromTheStore() (mend func()) {
+// storeSwitch returns one that cuts every node off from the store, with the replies that are still to come.
+func (l *ledger) storeSwitch() (cut *atomic.Bool) {
+	cut = new(atomic.Bool)
 	for _, n := range l.nodes {
-		n.process().store.SetHook(func(context.Context, objstore.Call, func() error) error { return objstore.ErrInjected })
+		n.process().store.SetHook(func(_ context.Context, _ objstore.Call, do func() error) error {
+			if cut.Load() {
+				return objstore.ErrInjected
+			}
+			err := do()
+			if cut.Load() {
+				return objstore.ErrInjected
+			}
+			return err
+		})
 	}
-	return func() {
-		for _, n := range l.nodes {
-			n.process().store.SetHook(nil)
-		}
-	}
+	return cut
 }
 
 // A question has an answer that a restored cluster can outdate.
@@ -98,11 +105,12 @@ func (l *ledger) wantAnswers(when string, want bool, questions []question) {
 // The site is cut off at the last moment, so its lease is as new as can be.
 func TestAnOldSiteAnswersNothingOnceARestoreIsAccepted(t *testing.T) {
 	withLedger(t, time.Minute, nil, func(l *ledger) {
+		cut := l.storeSwitch()
 		questions := l.questions()
 		time.Sleep(2 * time.Minute)
 		l.wantAnswers("before the restore", true, questions)
 
-		l.cutOffFromTheStore()
+		cut.Store(true)
 		restored := catalog.NewMemory()
 		must(0, l.restoreInto(restored))
 		l.wantAnswers("after the restore", false, questions)
@@ -113,6 +121,7 @@ func TestAnOldSiteAnswersNothingOnceARestoreIsAccepted(t *testing.T) {
 
 func TestABrokerWithClientsAnswersThroughAShortOutageOfTheStoreAndAfterALongOne(t *testing.T) {
 	withLedger(t, time.Minute, nil, func(l *ledger) {
+		cut := l.storeSwitch()
 		questions := l.questions()
 		reads := questions[:len(questions)-1]
 		askFor := func(when string, d time.Duration) {
@@ -121,11 +130,11 @@ func TestABrokerWithClientsAnswersThroughAShortOutageOfTheStoreAndAfterALongOne(
 			}
 		}
 		askFor("while all is well", 2*time.Minute)
-		mend := l.cutOffFromTheStore()
+		cut.Store(true)
 		askFor("early in an outage", 45*time.Second)
 		time.Sleep(time.Minute)
 		l.wantAnswers("late in an outage", false, questions)
-		mend()
+		cut.Store(false)
 		l.wantAnswers("after an outage", true, questions)
 	})
 }
