@@ -323,6 +323,7 @@ func (s *sequencers) takeResult(r *sequence.Result) {
 		o.err = failure(r.Err, o.resent || !r.Unclaimed)
 	case claim == nil:
 		o.err = errNoClaim
+		o.result = r // for recoverClaim
 	default:
 		o.committed = claim
 		o.result = r

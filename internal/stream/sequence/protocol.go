@@ -39,7 +39,7 @@ package sequence
 //
 // Sending again is safe anywhere and at any time, since the sequencer first looks for the segment
 // in the entries since Offer.After. That one rule settles a lost reply, a dead sequencer and a
-// commit whose outcome was unknown, so a writer never reads the catalog. To keep After recent,
+// commit whose outcome was unknown, so a writer need not search the catalog. To keep After recent,
 // a writer that has had no Welcome or Result for a band in a second, and has nothing unsettled
 // there, sends Join and waits for the Welcome before it offers.
 //
@@ -52,7 +52,8 @@ package sequence
 // # What a producer is told
 //
 //   - After a Result without Err: topic.ErrNotFound in its Vacated slots. Otherwise the Outcomes of
-//     the Claim with the Result's Term, whichever Link brought it. If none did, "unknown".
+//     the Claim with the Result's Term, whichever Link brought it. If none did, the offsets in
+//     the committed entry, if all batches have some. Otherwise "unknown".
 //   - After a Result with Err: topic.ErrNotFound if that is it. "Not written" if it is Unclaimed and
 //     the offer was sent just once. Otherwise "unknown".
 //   - If the writer gives up (the PUT failed, or time is up), it reports Abandoned. "Not written" if
