@@ -34,7 +34,7 @@ Three brokers and three catalog members on four cores of a busy machine, the `st
 
 | | `bucket` | `catalog` |
 |---|---|---|
-| librdkafka waits for each commit: commits a second | 9 | 384 |
+| librdkafka waits for each commit: commits a second | 9 | 620; 384 in two runs while other work shared the cores |
 | Java's `commitSync` after each poll: events a second | 4,174 | 98,231 |
 | Default KafkaJS, 48 partitions, 50 events a second: p99 | 10.0 s | 0.36 s |
 | The same, in a new group's first 15 s | 10.5 s | 4.5 s |

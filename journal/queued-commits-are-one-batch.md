@@ -26,6 +26,7 @@ Three brokers and three catalog members on four cores of a busy machine, the `st
 | librdkafka commits each of 180,000 events, in a minute | 12,333 confirmed, and it lost its partitions | all |
 | Java's `commitAsync` after each poll, 240 partitions, 8,000 events a second | 419 of 671 failed | none of 688; the slowest took 0.3 s |
 | The same with 2,000 partitions and KIP-848, at 500 events a second | | none of 1,457; 0.5 s |
+| The same through a backlog of 10 million, at 160,000 events a second | | **19 of 20,001 timed out** |
 
 In the simulation, 30,000 commits in three seconds took 300 transactions and 32 PUTs, and the slowest answer 0.25 s.
 
@@ -40,3 +41,4 @@ In the simulation, 30,000 commits in three seconds took 300 transactions and 32 
 ## What is left
 
 Java keeps at most 100 requests under way, and queues the rest for 30 s. So it cannot get more than 100 commits for each PUT's time, by calculation about 500 a second here, whatever the broker does.
+The long replay got 317, and asked for more. With `commit.durability=catalog`, one of half the length got 452, and its queue still grew to 6 s, so part of that limit may be the client's own. Kafka was not compared.

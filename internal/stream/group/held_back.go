@@ -7,6 +7,7 @@ package group
 
 import (
 	"context"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ const (
 	// heldBackLogGap is how often the log repeats a group's name.
 	heldBackLogGap = 10 * time.Minute
 
+	otherProbed = 4   // partitions of a suspect, beside the one that it has just committed in
 	maxProbes   = 16  // suspects that are looked at, at a time
 	maxHeldBack = 200 // groups that one broker names
 )
@@ -128,13 +130,26 @@ func (c *Coordinator) isBehind(ctx context.Context, s suspect) bool {
 	if t == nil || !t.Has(s.partition.Index) {
 		return false
 	}
-	end := []read.Seek{{Topic: t, Partition: s.partition.Index, Timestamp: read.Latest}}
-	c.cfg.Reader.ListOffsets(ctx, end)
-	if end[0].Err != nil || backoff.Sleep(ctx, behindAfter) != nil {
+	// A replay of many partitions soon finishes the one that it is reading, so some others are looked at too.
+	partitions := []Partition{s.partition}
+	for range min(otherProbed, t.Partitions-1) {
+		partitions = append(partitions, Partition{t.Name, rand.Int32N(t.Partitions)})
+	}
+	ends := make([]read.Seek, len(partitions))
+	for i, p := range partitions {
+		ends[i] = read.Seek{Topic: t, Partition: p.Index, Timestamp: read.Latest}
+	}
+	c.cfg.Reader.ListOffsets(ctx, ends)
+	if backoff.Sleep(ctx, behindAfter) != nil {
 		return false
 	}
-	committed, err := c.Fetch(ctx, s.group, []Partition{s.partition})
-	return err == nil && committed[0].At >= 0 && committed[0].At < int64(end[0].Offset)
+	committed, _ := c.Fetch(ctx, s.group, partitions) // an error leaves none
+	for i, o := range committed {
+		if ends[i].Err == nil && o.At >= 0 && o.At < int64(ends[i].Offset) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Coordinator) reportHeldBack(name string) {
