@@ -202,9 +202,17 @@ func (c *Cluster) settle(ctx context.Context, p purpose) error {
 //
 // The fence alone would not do: an earlier copy of the catalog has the same
 // identity, and within one generation it would take a write and confirm it.
-func (c *Cluster) Catalog() catalog.Reader { return watched{c} }
+func (c *Cluster) Catalog() catalog.Reader { return watched{c: c} }
 
-type watched struct{ c *Cluster }
+// EventCatalog is Catalog for whoever tells clients of events, or of where partitions end. Its reads
+// also wait while the catalog takes no writes and so cannot be rolled forward. Catalog's must not,
+// since only a node that reads can make room in a full catalog.
+func (c *Cluster) EventCatalog() catalog.Reader { return watched{c: c, forEvents: true} }
+
+type watched struct {
+	c         *Cluster
+	forEvents bool
+}
 
 func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
 	for {
@@ -213,6 +221,9 @@ func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalo
 		// The read comes first, since it may be what ends an absence.
 		if err == nil {
 			err = w.c.settle(ctx, toServe)
+		}
+		if err == nil && w.forEvents {
+			err = w.c.awaitRollForward(ctx)
 		}
 		if err != nil {
 			return catalog.View{}, err
@@ -229,11 +240,7 @@ func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalo
 func (w watched) read(ctx context.Context, at catalog.Revision, ranges []catalog.Range) (_ catalog.View, trusted bool, _ error) {
 	c := w.c
 	if at != catalog.Latest {
-		// Whoever knows this revision has it from an answer that was trusted.
-		view, err := c.catalog.Read(ctx, at, ranges...)
-		if err == nil {
-			c.doubts.hear()
-		}
+		view, err := c.readAt(ctx, at, ranges)
 		return view, true, err
 	}
 	asked := len(ranges)
@@ -248,6 +255,26 @@ func (w watched) read(ctx context.Context, at catalog.Revision, ranges []catalog
 	trusted = len(ranges) == asked || c.doubts.meet(view.First(asked).Value)
 	view.Ranges = view.Ranges[:asked]
 	return view, trusted, c.saw(ctx, view.Revision, seen)
+}
+
+// readAt reads at a revision that an earlier answer gave. A catalog that was rolled back gives the same
+// revisions out again, for other contents. So a revision holds only within the run that it was learned in.
+func (c *Cluster) readAt(ctx context.Context, at catalog.Revision, ranges []catalog.Range) (catalog.View, error) {
+	asked := len(ranges)
+	run := c.doubts.trusted()
+	if run != nil {
+		ranges = append(slices.Clip(ranges), catalog.Key(IncarnationKey))
+	}
+	view, err := c.catalog.Read(ctx, at, ranges...)
+	if err != nil {
+		return catalog.View{}, err
+	}
+	c.doubts.hear()
+	if run != nil && !bytes.Equal(view.First(asked).Value, run) {
+		return catalog.View{}, fmt.Errorf("revision %d is of another run of the catalog: %w", at, catalog.ErrCompacted)
+	}
+	view.Ranges = view.Ranges[:asked]
+	return view, nil
 }
 
 // Watch holds changes back during a doubt. In an outside etcd they may be a paused node's, which it sent before the put-back.

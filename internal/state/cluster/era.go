@@ -50,7 +50,7 @@ type eraKeys struct {
 	move              catalog.Item
 	generation        Generation
 	stamp             catalog.Revision
-	sealed            bool
+	sealed, lost      bool // lost says that the seal is SealLost
 	// restartedAt is the revision of IncarnationKey, and foundedAt that of IdentityKey.
 	restartedAt, foundedAt catalog.Revision
 }
@@ -73,6 +73,7 @@ func decodeEraKeys(items []catalog.Item) (k eraKeys) {
 			k.stamp = item.Revision
 		case SealKey:
 			k.sealed = true
+			k.lost = string(item.Value) == SealLost
 		case IncarnationKey:
 			k.restartedAt = item.Revision
 		case IdentityKey:

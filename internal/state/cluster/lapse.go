@@ -147,6 +147,28 @@ func (c *Cluster) settleLapses(ctx context.Context) error {
 	}
 }
 
+// awaitRollForward is settleLapses for which no lapse is excused, unless a restore has made the cluster read-only.
+func (c *Cluster) awaitRollForward(ctx context.Context) error {
+	done := func() bool { return !c.doubts.hasLapsed() || c.ReadOnly() }
+	for {
+		_, changed := c.doubts.lapseHoldsBack()
+		switch {
+		case c.void.Load():
+			return errLost
+		case done():
+			return nil
+		case changed == nil:
+			return c.secureEra(ctx, done)
+		}
+		wake.Notify(c.doubts.lapsed)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", errLapsed, ctx.Err())
+		}
+	}
+}
+
 // keepClearOfLapses runs until ctx ends.
 func (c *Cluster) keepClearOfLapses(ctx context.Context) {
 	for {

@@ -153,6 +153,12 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 		return err
 	}
 
+	if keys.lost {
+		c.void.Store(true)
+		c.stop(errLost)
+		return errLost
+	}
+
 	answered := q.question != 0 && keys.answer > q.question
 	// A catalog that waits to be accepted has taken no events in its epoch.
 	if answered || keys.sealed {
