@@ -134,6 +134,9 @@ func (c *Cluster) awaitVerdict(ctx context.Context, p purpose) (checked bool, _ 
 		if err != nil {
 			return false, err
 		}
+		if c.void.Load() {
+			return false, c.whyVoid()
+		}
 		if held, _ := d.holdsBack(p); !held {
 			return false, nil
 		}

@@ -54,6 +54,8 @@ type doubts struct {
 
 	incarnation []byte // the last that is known to be sound; nil for an outside etcd
 	restarted   bool   // an answer has had another
+	changedRun  bool   // incarnation is not the one that was joined
+	endRun      func() // see keepToOneRun
 
 	heardAt time.Time
 	breaks  int64 // that are counted among the absences and the lapses
@@ -121,8 +123,7 @@ func (d *doubts) trust(incarnation []byte) {
 	if !bytes.Equal(incarnation, d.incarnation) {
 		d.lapse()
 	}
-	d.incarnation = incarnation
-	d.restarted = false
+	d.restarted = !d.adopt(incarnation)
 }
 
 // trusted returns the incarnation that reads and commits must meet, or nil if there is none.
@@ -137,7 +138,7 @@ func (d *doubts) meet(incarnation []byte) bool {
 	d.lock()
 	defer d.mu.Unlock()
 	if d.check == nil {
-		d.incarnation = incarnation
+		d.adopt(incarnation)
 	}
 	same := bytes.Equal(incarnation, d.incarnation)
 	d.restarted = d.restarted || !same
@@ -175,7 +176,7 @@ func (c *Cluster) SettleDoubts(ctx context.Context) error { return c.settle(ctx,
 func (c *Cluster) settle(ctx context.Context, p purpose) error {
 	for {
 		if c.void.Load() {
-			return errLost
+			return c.whyVoid()
 		}
 		held, changed := c.doubts.holdsBack(p)
 		if !held {

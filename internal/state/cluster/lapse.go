@@ -133,7 +133,7 @@ func (c *Cluster) settleLapses(ctx context.Context) error {
 		case !held, ctx.Value(despiteLapseKey{}) != nil:
 			return nil
 		case c.void.Load():
-			return errLost
+			return c.whyVoid()
 		case changed == nil:
 			return c.secureEra(ctx, c.doubts.mayServe)
 		}
@@ -154,7 +154,7 @@ func (c *Cluster) awaitRollForward(ctx context.Context) error {
 		_, changed := c.doubts.lapseHoldsBack()
 		switch {
 		case c.void.Load():
-			return errLost
+			return c.whyVoid()
 		case done():
 			return nil
 		case changed == nil:

@@ -24,7 +24,7 @@ func (c *Cluster) verifyMemory(ctx context.Context, known memory, now eraKeys) e
 	reopened := now.begun == known.era.begun && now.isOpen() && !known.era.isOpen()
 	switch {
 	case c.void.Load():
-		return errLost
+		return c.whyVoid()
 	case now.sealed, now.foundedAt == 0:
 		// A restore may be clearing the catalog, and the node stops for that.
 	case now.stamp < known.stamp:

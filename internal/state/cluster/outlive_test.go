@@ -2,20 +2,33 @@ package cluster
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
+
+// withNode plays a scene with a member that keeps to one run, as a broker's or a compactor's does.
+func withNode(t *testing.T, play func(t *testing.T, f *fleet, m *member, told *atomic.Bool)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fleet{t: t, address: addressOf(catalog.NewMemory()), store: objstore.NewFaulty(objstore.NewMemory(), 1), bundled: true}
+		f.restartCatalog()
+		m := f.start(1)
+		var told atomic.Bool
+		succeeded(0, m.keepToOneRun(func() { told.Store(true) }))
+		time.Sleep(Tick) // of simulated time, in which the writes of its start end
+		play(t, f, m, &told)
+	})
+}
 
 // Its caches and its waits for the transcript would take the new history's revisions for the lost one's.
 func TestANodeThatHasSeenALostRevisionAnswersNothingMore(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
-		m := f.start(1)
-		time.Sleep(Tick) // of simulated time, in which the writes of its start end
+	withNode(t, func(t *testing.T, f *fleet, m *member, told *atomic.Bool) {
 		old := catalogtest.Copy(t, f.address.current())
 		succeeded(0, write(t.Context(), m.Cluster))
 		catalogtest.BusyNeighbour(t, old)
@@ -24,11 +37,27 @@ func TestANodeThatHasSeenALostRevisionAnswersNothingMore(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		lost := m.Seen()
-		var verdict error
-		if _, err := m.Catalog().Read(ctx, catalog.Latest); err == nil {
-			verdict = fmt.Errorf("the node goes on, though revision %d is lost", lost)
+		if _, err := m.Catalog().Read(ctx, catalog.Latest); !errors.Is(err, ErrRestarted) {
+			t.Fatalf("a read got %v", err)
 		}
-		knownbug.Shows(t, verdict)
+		if err := write(ctx, m.Cluster); !errors.Is(err, ErrRestarted) {
+			t.Errorf("a commit got %v", err)
+		}
+		if err := <-m.ended; !errors.Is(err, ErrRestarted) || !told.Load() {
+			t.Errorf("it ended with %v, and the node was told: %v", err, told.Load())
+		}
+		f.appendAll(f.start(1))
+	})
+}
+
+func TestABreakOrASilenceEndsNoRun(t *testing.T) {
+	withNode(t, func(t *testing.T, f *fleet, m *member, told *atomic.Bool) {
+		m.client.breaks.Add(1)
+		f.appendAll(m)
+		cutOff(time.Minute, m)
+		f.appendAll(m)
+		if told.Load() {
+			t.Error("the node has dropped what it read")
+		}
 	})
 }

@@ -66,7 +66,7 @@ func (c *Cluster) AwaitWritable(ctx context.Context) error {
 func (c *Cluster) send(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
 	switch {
 	case c.void.Load():
-		return catalog.Result{}, errLost
+		return catalog.Result{}, c.whyVoid()
 	case c.ReadOnly():
 		return catalog.Result{}, ErrReadOnly
 	}
@@ -94,7 +94,7 @@ func (c *Cluster) Seen() catalog.Revision { return catalog.Revision(c.seen.Load(
 func (c *Cluster) saw(ctx context.Context, revision, least catalog.Revision) error {
 	switch {
 	case c.void.Load():
-		return errLost
+		return c.whyVoid()
 	case revision < least:
 		return c.wentBack(ctx, least)
 	}

@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// A node's Cluster belongs to one run of the catalog, which IncarnationKey names. It never takes up
+// another: all its reads and commits fail from then on, and the node joins again with fresh parts.
+// A broken connection, a new leader or overload changes no incarnation, and so ends no run.
+//
+// The Cluster first holds the new run against the bucket and against what it has seen (clear.go),
+// since only it may be able to prove a loss.
+
+// ErrRestarted is the ErrReplaced after which a node need only join again.
+var ErrRestarted error = restartedError{}
+
+type restartedError struct{}
+
+func (restartedError) Error() string {
+	return "the catalog has restarted, and this node is joining it again"
+}
+func (restartedError) Unwrap() error { return ErrReplaced }
+
+// keepToOneRun has onRestart called when c's run ends. It fails if c has met two runs already.
+func (c *Cluster) keepToOneRun(onRestart func()) error {
+	d := c.doubts
+	d.lock()
+	defer d.mu.Unlock()
+	if d.changedRun {
+		return fmt.Errorf("while joining: %w", ErrRestarted)
+	}
+	d.endRun = func() {
+		if c.void.Load() {
+			return // the node stops for a loss
+		}
+		onRestart() // first, so that the node knows why its parts fail
+		c.restarted.Store(true)
+		c.void.Store(true)
+		c.stop(ErrRestarted)
+	}
+	return nil
+}
+
+// adopt makes an incarnation the one that reads and commits must meet, and reports whether
+// it could. A node cannot change to another, and its run ends. The caller holds mu.
+func (d *doubts) adopt(incarnation []byte) bool {
+	switch {
+	case bytes.Equal(incarnation, d.incarnation):
+	case d.endRun != nil:
+		d.endRun()
+		return false
+	default:
+		d.changedRun = true
+		d.incarnation = incarnation
+	}
+	return true
+}
+
+// whyVoid is the error of every call once c is void.
+func (c *Cluster) whyVoid() error {
+	if c.restarted.Load() {
+		return ErrRestarted
+	}
+	return errLost
+}
