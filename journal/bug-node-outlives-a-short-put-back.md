@@ -1,4 +1,6 @@
-# A node that outlives a short put-back keeps a lost history (open)
+# A node that outlives a short put-back keeps a lost history
+
+Fixed since by [one run](one-run.md). The rest is as it was found.
 
 **Found by** independent testing that checked a record of clients' requests, on the real programs.
 
