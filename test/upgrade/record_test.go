@@ -43,6 +43,7 @@ var everyKind = strings.Fields(`
 	^s3:log/ ^s3:checkpoints/.*CP ^s3:checkpoints/.*SP ^s3:checkpoints/.*CI
 	/data/.*\.parquet /metadata/.*\.metadata\.json -list\.avro -m0\.avro /live/.*\.parquet
 	\.head \.page \.starts ^s3:sweep/ ^s3:cluster/ \.backup \.(root|transcript) ^s3:restores/ ^s3:repairs/
+	/holes/ ^s3:offsets/
 `)
 
 // TestRecord makes the test data of a release, in about nine minutes:
@@ -104,11 +105,13 @@ func TestRecord(t *testing.T) {
 	s.produceRetry()
 	s.awaitTable("live", "orders")
 	s.Run("backup")
+	s.leaveANote()
 	for _, kind := range everyKind {
 		if !s.has(kind) {
 			t.Errorf("nothing is stored that matches %s", kind)
 		}
 	}
+	s.leaveANote()
 	s.KillAll()
 	harness.Must(t, os.WriteFile(s.Dir+"/"+recordFile, must(json.Marshal(s.record)), 0o644))
 	harness.Must(t, pack(s.Dir, archiveOf(*recordAs)))
@@ -253,6 +256,16 @@ func (s *scene) commitOffsets() {
 			must(kadm.NewClient(s.producer).DeleteGroup(s.t.Context(), name))
 			delete(s.Groups, name)
 		}
+	}
+}
+
+// leaveANote moves a group forward, so that the newest images lack its offset.
+func (s *scene) leaveANote() {
+	for range 2 {
+		s.Groups["noted"]++
+		var offsets kadm.Offsets
+		offsets.AddOffset("orders", 0, s.Groups["noted"], -1)
+		harness.Must(s.t, kadm.NewClient(s.producer).CommitAllOffsets(s.t.Context(), "noted", offsets))
 	}
 }
 

@@ -28,7 +28,7 @@ import (
 )
 
 // releases have test data, and these format levels.
-var releases = map[string]level.Level{"0abc5be": 1, "ea5e78b": 2, "d8df9b6": 3, "ed0a052": 3, "8a7b0f7": 4}
+var releases = map[string]level.Level{"0abc5be": 1, "ea5e78b": 2, "d8df9b6": 3, "ed0a052": 3, "8a7b0f7": 4, "1a001b9": 5}
 
 func TestAnEarlierReleasesFolderIsMigratedServedFoldedMergedAndRestored(t *testing.T) {
 	t.Parallel()

@@ -20,7 +20,7 @@ type step struct {
 var stepsBeforeThePause = []step{
 	{"check that the tables are of a supported release", 1, (*migration).checkTables},
 	{"read the tables' indexes ahead", 1, (*migration).readIndexesAhead},
-	{"take a backup", 4, (*migration).takeBackup},
+	{"take a backup", 5, (*migration).takeBackup},
 }
 
 // stepsInThePause run while nobody serves. Together they have a few seconds at 20,000 partitions,
@@ -28,11 +28,11 @@ var stepsBeforeThePause = []step{
 // fail them, since no repair can run before the pause is over. The exception is a lane's
 // entry or checkpoint that the bucket lacks too, without which offsets could be given out twice.
 var stepsInThePause = []step{
-	{"record the new level in the bucket", 4, (*migration).markBucket},
+	{"record the new level in the bucket", 5, (*migration).markBucket},
 	{"give each band one commit order", 3, (*migration).joinLanes},
 	{"keep the earlier release from reading any lane", 3, (*migration).markLanes},
 	{"keep the rows that have left the stream", 1, (*migration).keepRowsBelowStarts},
-	{"store the first image of the new level", 4, (*migration).storeImage},
+	{"store the first image of the new level", 5, (*migration).storeImage},
 }
 
 // stepsAfterThePause run beside this release's nodes. What those do by themselves needs no step:
@@ -40,9 +40,9 @@ var stepsInThePause = []step{
 var stepsAfterThePause = []step{
 	{"give the generations checksums", 4, (*migration).sealGenerations},
 	{"put each table's log start offsets into its root", 2, (*migration).copyStarts},
-	{"copy the spills that tables lack", 4, (*migration).copySpills},
+	{"copy the spills that tables lack", 5, (*migration).copySpills},
 	{"record where earlier restores left the history", 3, (*migration).recordForks},
-	{"store an image of the result", 4, (*migration).storeImage},
+	{"store an image of the result", 5, (*migration).storeImage},
 }
 
 // takeBackup fails if a value in the catalog is damaged. The earlier release can still repair that.
