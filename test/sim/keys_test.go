@@ -24,6 +24,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/settings"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -86,6 +87,8 @@ func (n *tenant) moveIn() {
 
 	n.writeAsASecuredBroker(n.t)
 	member := must(cluster.Join(ctx, n.catalog, n.store))
+	must(settings.SuperUsers.Agree(ctx, member, settings.Wish[[]string]{}, slog.New(slog.DiscardHandler)))
+	must(settings.Grace.Agree(ctx, member, settings.Wish[time.Duration]{}, slog.New(slog.DiscardHandler)))
 	must(lane.OpenSecret(ctx, n.catalog, member, nil, 0))
 	must(0, member.SetUpgrade(ctx, cluster.Upgrade{From: level.Newest - 1, Stage: cluster.Done}))
 	must(member.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{cluster.KeepFiles(nil)}}))
