@@ -1,9 +1,13 @@
-// Command suite runs the project's tests: `make test` with -quick, and `make test-all` without.
+// Command suite runs the project's tests: `make test-all`, `make test-crowded` with -crowded, and `make test` with -quick.
 //
 // Most tests on real processes wait far more than they compute, and a few unit tests compute for
 // minutes. `go test` knows neither, and leaves the cores idle behind each package's longest test.
-// So this builds every program once, and puts all tests into one queue, longest first. The queue
-// starts as many as the cores can carry, going by what each cost when it was last recorded.
+// So this builds every program once, and puts all tests into one queue, which goes by what each cost
+// when it was last recorded.
+//
+// By default the builds end first, and each test then has CPUs of its own, so its verdict does not
+// depend on what runs beside it. A crowded run shares the cores. It is quicker, and finds races that
+// only a starved node shows.
 //
 // No test is ever tried twice.
 package main
@@ -24,6 +28,7 @@ func main() {
 		exit(keepBinary(os.Args[2], os.Args[3]))
 	}
 	quick := flag.Bool("quick", false, "run only the quick tier, which needs nothing but Go and a C compiler")
+	crowded := flag.Bool("crowded", false, "let the tests share the cores, as -quick does")
 	only := flag.String("only", "", "run only the tests whose 'PASS PACKAGE TEST' matches this pattern, such as '^race test/groups'")
 	record := flag.Bool("record", false, "run every test by itself, and write what each costs to "+costsFile)
 	cores := flag.Int("cores", runtime.GOMAXPROCS(0), "how many cores to fill")
@@ -34,7 +39,7 @@ func main() {
 		exit(fmt.Errorf("-only: %w", err))
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err = runSuite(ctx, options{quick: *quick, only: pattern, record: *record, cores: *cores})
+	err = runSuite(ctx, options{quick: *quick, crowded: *crowded || *quick, only: pattern, record: *record, cores: *cores})
 	stop()
 	exit(err)
 }

@@ -40,7 +40,7 @@ func TestATestBinaryGoesAfterItsLastJob(t *testing.T) {
 	close(stages)
 
 	rep := &report{out: io.Discard, times: io.Discard}
-	work(t.Context(), &queue{cores: 1}, stages, dir, rep)
+	work(t.Context(), &crowdedQueue{cores: 1}, stages, dir, rep)
 	if err := rep.finish(); err != nil {
 		t.Errorf("%v: %v", err, rep.failures)
 	}

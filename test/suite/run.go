@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -21,6 +24,14 @@ type result struct {
 	logPath string
 }
 
+func cpuList(cpus []int) string {
+	numbers := make([]string, len(cpus))
+	for i, cpu := range cpus {
+		numbers[i] = strconv.Itoa(cpu)
+	}
+	return strings.Join(numbers, ",")
+}
+
 // runJob keeps the job's output in a file under logs.
 func runJob(ctx context.Context, j *job, logs string) result {
 	r := result{job: j, logPath: filepath.Join(logs, strings.NewReplacer(" ", ".", "/", "-").Replace(j.name)+".log")}
@@ -31,13 +42,18 @@ func runJob(ctx context.Context, j *job, logs string) result {
 	}
 	defer log.Close()
 
-	command := j.command
-	if !j.timed {
+	command, env := j.command, j.env
+	switch {
+	case len(j.cpus) > 0:
+		// Every process that the job starts inherits both.
+		command = append([]string{"taskset", "--cpu-list", cpuList(j.cpus)}, command...)
+		env = append(slices.Clone(env), fmt.Sprint("GOMAXPROCS=", min(len(j.cpus), maxThreads)))
+	case !j.timed:
 		command = append([]string{"nice", "-n", "19"}, command...)
 	}
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Dir = j.dir
-	cmd.Env = append(cmd.Environ(), j.env...)
+	cmd.Env = append(cmd.Environ(), env...)
 	cmd.Stdout = log
 	cmd.Stderr = log
 	// A group of its own lets what the test has started be ended with it.
