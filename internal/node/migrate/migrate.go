@@ -111,7 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 // isFinal reports whether another try would fail in the same way.
 func isFinal(err error) bool {
-	for _, final := range []error{ErrSealed, cluster.ErrMismatch, cluster.ErrUnreadable, cluster.ErrReplaced} {
+	for _, final := range []error{ErrSealed, cluster.ErrMismatch, cluster.ErrUnreadable, cluster.ErrReplaced, objstore.ErrUnconditional} {
 		if errors.Is(err, final) {
 			return true
 		}

@@ -531,3 +531,19 @@ func TestAnUpgradeTakesOverFromOneThatTheLastReleaseLeftUnfinished(t *testing.T)
 		}
 	})
 }
+
+// unconditional ignores the condition of a PUT, which travels in the context.
+type unconditional struct{ objstore.Store }
+
+func (s unconditional) Put(_ context.Context, name string, data []byte) error {
+	return s.Store.Put(context.Background(), name, data)
+}
+
+func TestAStoreWithoutConditionalWritesIsRefusedBeforeThePause(t *testing.T) {
+	fromEachLevel(t, func(s *scene) {
+		err := Run(s.t.Context(), s.configWith(s.Catalog, unconditional{s.Store}))
+		if now := must(cluster.ReadProgress(s.t.Context(), s.Catalog)).Level; !errors.Is(err, objstore.ErrUnconditional) || now != s.from {
+			s.t.Errorf("the cluster is at level %d, after: %v", now, err)
+		}
+	})
+}

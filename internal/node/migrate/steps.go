@@ -6,6 +6,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // A step must do no harm if it is cut short, repeated, or run twice at once.
@@ -18,6 +19,7 @@ type step struct {
 // stepsBeforeThePause run beside the earlier release, so they write nothing that it cannot read.
 // One that fails refuses the upgrade. They are left out for a cluster that was restored.
 var stepsBeforeThePause = []step{
+	{"check that the store has conditional writes", 5, (*migration).checkStore},
 	{"check that the tables are of a supported release", 1, (*migration).checkTables},
 	{"read the tables' indexes ahead", 1, (*migration).readIndexesAhead},
 	{"take a backup", 5, (*migration).takeBackup},
@@ -43,6 +45,11 @@ var stepsAfterThePause = []step{
 	{"copy the spills that tables lack", 5, (*migration).copySpills},
 	{"record where earlier restores left the history", 3, (*migration).recordForks},
 	{"store an image of the result", 5, (*migration).storeImage},
+}
+
+// checkStore keeps a cluster from a level at which no broker would run on its store.
+func (m *migration) checkStore(ctx context.Context) error {
+	return objstore.CheckCreate(ctx, m.Store)
 }
 
 // takeBackup fails if a value in the catalog is damaged. The earlier release can still repair that.
