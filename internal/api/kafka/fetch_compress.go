@@ -3,6 +3,7 @@ package kafka
 import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 const firstFetchWithZstd = 10
@@ -22,6 +23,7 @@ func (f *fetchCall) compress(version int16, brokers record.Codec) {
 			codec = w.Topic.Config.FetchCodec(brokers)
 		}
 		if codec == record.Uncompressed || codec == record.Zstd && version < firstFetchWithZstd {
+			shrinkOversized(w)
 			continue
 		}
 		for j := range w.Batches {
@@ -29,5 +31,15 @@ func (f *fetchCall) compress(version int16, brokers record.Codec) {
 				b.Built = b.Compress(codec)
 			}
 		}
+	}
+}
+
+// shrinkOversized compresses a batch that is larger than both its consumer and its topic allow. Its event
+// passed the topic's limit compressed, and a consumer that is sized by that limit could never get past it.
+// Only a reply's first batch can be over the consumer's limit. Every client has gzip.
+func shrinkOversized(w *read.PartitionFetch) {
+	b := &w.Batches[0]
+	if size := len(b.Built); size > w.MaxBytes && size > w.Topic.Config.MaxBatchBytes() {
+		b.Built = b.Compress(record.Gzip)
 	}
 }
