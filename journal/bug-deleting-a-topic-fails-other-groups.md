@@ -27,7 +27,7 @@ The coordinator then dropped the group, and refused its whole batch and every wa
 **Cost.** One more comparison in each transaction of groups, and one fewer in each of its writes. After a deletion, one read of the topics for each broker, which its groups' next writes wait for.
 While the catalog is away, a group in a run of seeks gets its errors after 25 s, and not after 2 s.
 
-**What is left.** A rewind is still cut short if [its coordinator dies, or the store is away for 25 s](../docs/reference/known-issues/wrong-kafkajs-rewind-loses-its-coordinator.md).
+**What is left.** A rewind is still cut short if [its coordinator dies, or the store is away for 25 s](../docs/reference/limits/wrong-kafkajs-rewind-loses-its-coordinator.md).
 Independent testing of the fix found that [a pause of the whole catalog](staleness-is-one-value.md) still does it too: in 2 of 16 calls, where it had been 10 of 10.
 The broker then counts as having been away, and refuses the older connection. Or a read in the same batch times out first.
 

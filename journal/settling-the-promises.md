@@ -34,7 +34,7 @@ This changed no behaviour. "Fixed" below is by the journal, the changelog and th
 | 83, 116 | Confirmed changes of the last second, or a group's place, may be lost | Both promise all that was confirmed. A partition with no commit still starts at its log start, which skips nothing |
 | 90, 93 | A null is excused by its row's error | Gone. Issue `wrong-stray-json-values-are-null`, and two more now name 93 |
 | 92 | Columns round | Gone. New issue `wrong-columns-round-some-values` |
-| 94, 123 | Bounds withhold a name | Gone. Issue `wrong-name-of-a-retyped-field-never-returns` |
+| 94, 123 | Bounds withhold a name | Gone. Issue `stops-name-of-a-retyped-field-never-returns` |
 | 100 | The manual adds hours of rewriting to the six minutes | New issue `stops-deleted-rows-stay-in-a-large-table`. Its test lowers the rate, in place of a terabyte |
 | 115 | Unfinished copies are caught only at another address | Its first sentence is back. Issue `stops-unfinished-copy-at-the-buckets-own-address` |
 | 129 | Two pages said that a node without its catalog serves nothing | They were wrong. Both brokers of `tarn up` answered for a known id after 45 s of a paused catalog |

@@ -80,7 +80,7 @@ In the first row the second claim would prove the first one's commit if it had b
 In the last row a damaged segment, unlike a missing one, could be made a reason to refuse the catalog. That would stop a sound cluster for damage to an object that nothing names, so the rule for both stays.
 The proof of that row holds only where all nodes stopped. A broker that lives through the put-back knows better, and could hold its notes against the catalog before it sequences again. That was not built, and another broker could still be first.
 
-Apache Kafka was not run for any of these.
+Apache Kafka was not run for any of these. [An independent check](limits-that-no-server-can-fix.md) made limits of the first three rows.
 
 ## Only argued
 

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,7 +31,12 @@ func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, page := range append(knownIssues, "docs/use/compatibility.md", "journal/runs-fault-checks.md", "journal/bugs-found.md") {
+	limits, err := fs.Glob(root, "docs/reference/limits/*.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	others := []string{"docs/use/compatibility.md", "journal/runs-fault-checks.md", "journal/bugs-found.md"}
+	for _, page := range slices.Concat(knownIssues, limits, others) {
 		text, err := fs.ReadFile(root, page)
 		cited := regexp.MustCompile("`((?:Test|Fuzz)[A-Z]\\w*)`").FindAllSubmatch(text, -1)
 		if len(cited) == 0 {

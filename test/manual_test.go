@@ -19,7 +19,7 @@ import (
 // The budgets keep the documents readable. To make room, move past runs and reasons to journal/.
 const (
 	readmeWords     = 1_000  // before its generated list of known issues
-	manualWords     = 47_000 // all of docs/ but the generated pages and the known issues
+	manualWords     = 47_000 // all of docs/ but the generated pages, the known issues and the limits
 	knownIssueWords = 160    // each, so that no bug goes unlisted for lack of room
 )
 
@@ -62,7 +62,7 @@ func TestReadmeAndManualKeepTheirBudgetsOfWords(t *testing.T) {
 	words := 0
 	for page, text := range manual(t) {
 		switch {
-		case path.Dir(page) == "docs/reference/known-issues":
+		case path.Dir(page) == "docs/reference/known-issues", path.Dir(page) == "docs/reference/limits":
 			if countWords(text) > knownIssueWords {
 				t.Errorf("%s has %d words, and may have %d", page, countWords(text), knownIssueWords)
 			}

@@ -1,6 +1,6 @@
 // Package knownbug marks the tests that are expected to fail, because they show a
-// bug that is still open. Each has a file in docs/reference/known-issues, or else is a client's
-// own fault, which docs/use/compatibility.md describes.
+// bug that is still open, or a limit of a promise. Each has a file in docs/reference/known-issues or
+// docs/reference/limits, or else is a client's own fault, which docs/use/compatibility.md describes.
 //
 // Such a test sets its scene like any other, and fails like any other if it cannot.
 // Only its verdict goes through this package.
@@ -14,7 +14,7 @@ import "testing"
 func Shows(t testing.TB, verdict error) {
 	t.Helper()
 	if verdict == nil {
-		t.Fatal("this known bug did not show: make this an ordinary test, and delete the bug's file from docs/reference/known-issues")
+		t.Fatal("this known bug did not show: make this an ordinary test, and delete the bug's file from docs/reference/known-issues or docs/reference/limits")
 	}
 	t.Logf("failed as expected, on a known bug: %v", verdict)
 }

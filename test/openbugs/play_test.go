@@ -1,5 +1,5 @@
 // Package openbugs plays the scripts with which independent testing showed bugs that are still open.
-// Each is expected to fail, and has its file in docs/reference/known-issues.
+// Each is expected to fail, and has its file in docs/reference/known-issues or docs/reference/limits.
 //
 // A script starts its own cluster from bin/, and shares no code with Tarn. It exits 1 if its bug shows, 0 if not,
 // and 2 if it could not be played. With --control it leaves the trigger out. A fix replaces it by a test in Go,

@@ -17,33 +17,36 @@ import (
 // A kind of known issue has files whose names begin with its prefix.
 type kind struct {
 	prefix, heading string
+	inReadme        bool
 	issues          []knownIssue
 }
 
-// A knownIssue is what the lists show of one file.
+// A knownIssue is what the lists show of one file. A limit has the same form.
 type knownIssue struct {
 	file     string // from docs/reference
 	title    string
 	promises string
 	test     string
+	reason   string // why a limit stays
 }
 
 var (
 	issueTitle    = regexp.MustCompile(`\A# (.+)`)
 	issuePromises = regexp.MustCompile(`(?m)^Affects promises? ([0-9, ]+)\.`)
 	issueTest     = regexp.MustCompile("Shown by `(Test\\w+)")
+	limitReason   = regexp.MustCompile(`(?m)^\*\*Why it stays\.\*\* (.+)`)
 	testFunction  = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 )
 
-// knownIssues returns them by kind, worst first.
-func knownIssues(t *testing.T) []kind {
+// issuesIn returns the files of a folder of docs/reference by kind, worst first.
+func issuesIn(t *testing.T, dir string) []kind {
 	kinds := []kind{
-		{prefix: "lost-", heading: "Can lose data"},
-		{prefix: "wrong-", heading: "Can give a wrong answer, or show too much"},
+		{prefix: "lost-", heading: "Can lose data", inReadme: true},
+		{prefix: "wrong-", heading: "Can give a wrong answer, or show too much", inReadme: true},
 		{prefix: "stops-", heading: "Can stop or slow the service"},
 	}
 	folder := os.DirFS(filepath.Join(harness.Root(t), "docs", "reference"))
-	files, err := fs.Glob(folder, "known-issues/*.md")
+	files, err := fs.Glob(folder, dir+"/*.md")
 	harness.Must(t, err)
 	for _, file := range files {
 		text, err := fs.ReadFile(folder, file)
@@ -57,9 +60,12 @@ func knownIssues(t *testing.T) []kind {
 		if match := issuePromises.FindSubmatch(text); match != nil {
 			issue.promises = string(match[1])
 		}
+		if match := limitReason.FindSubmatch(text); match != nil {
+			issue.reason = string(match[1])
+		}
 		kinds[i].issues = append(kinds[i].issues, issue)
 	}
-	return kinds
+	return slices.DeleteFunc(kinds, func(k kind) bool { return len(k.issues) == 0 })
 }
 
 // filesOfTests returns the file of each test, from the repository's top.
@@ -85,8 +91,9 @@ func TestPageOfKnownIssuesIsCurrent(t *testing.T) {
 	var page Page
 	page.Paragraph("# Known issues")
 	page.Paragraph("Each open bug has a file, and a test that is expected to fail. A [promise](promises.md) that is named here does not hold in that case.\n" +
+		"What no fix could end without breaking another promise is among the [limits](limits.md).\n" +
 		"Faults that a client or a query engine has with any server are in [Kafka compatibility](../use/compatibility.md#faults-that-are-not-tarns-own).")
-	for _, kind := range knownIssues(t) {
+	for _, kind := range issuesIn(t, "known-issues") {
 		page.Paragraph("## %s", kind.heading)
 		page.Table("Issue", "Promises")
 		for _, issue := range kind.issues {
@@ -96,10 +103,45 @@ func TestPageOfKnownIssuesIsCurrent(t *testing.T) {
 	Check(t, "known-issues.md", page.String())
 }
 
+func TestPageOfLimitsIsCurrent(t *testing.T) {
+	files := filesOfTests(t)
+	var page Page
+	page.Paragraph("# Limits of the promises")
+	page.Paragraph("In these cases a [promise](promises.md) stops, because every other answer would break one too. Each has a test that shows it.\n" +
+		"[The journal](../../journal/limits-that-no-server-can-fix.md) says how they were checked. Open bugs are the [known issues](known-issues.md).")
+	for _, kind := range issuesIn(t, "limits") {
+		page.Paragraph("## %s", kind.heading)
+		page.Table("Limit", "Why it stays", "Promises")
+		for _, limit := range kind.issues {
+			if limit.reason == "" {
+				t.Errorf("%s does not say why it stays", limit.file)
+			}
+			page.Row(fmt.Sprintf("[%s](%s) ([test](../../%s))", limit.title, limit.file, files[limit.test]), limit.reason, limit.promises)
+		}
+	}
+	Check(t, "limits.md", page.String())
+}
+
+func TestPromisesLinkToTheirLimits(t *testing.T) {
+	promises, err := os.ReadFile(filepath.Join(harness.Root(t), "docs", "reference", "promises.md"))
+	harness.Must(t, err)
+	for _, kind := range issuesIn(t, "limits") {
+		for _, limit := range kind.issues {
+			for number := range strings.SplitSeq(limit.promises, ", ") {
+				row := regexp.MustCompile(`(?m)^\| ` + number + ` \|.*`).Find(promises)
+				if !strings.Contains(string(row), "("+limit.file+")") {
+					t.Errorf("promise %q does not link to %s", number, limit.file)
+				}
+			}
+		}
+	}
+}
+
 func TestPageOfKnownIssuesEndsTheReadme(t *testing.T) {
 	files := filesOfTests(t)
 	var section Page
-	for _, kind := range knownIssues(t) {
+	others := 0
+	for _, kind := range issuesIn(t, "known-issues") {
 		var lines []string
 		for _, issue := range kind.issues {
 			if files[issue.test] == "" {
@@ -107,9 +149,22 @@ func TestPageOfKnownIssuesEndsTheReadme(t *testing.T) {
 			}
 			lines = append(lines, fmt.Sprintf("- [%s](docs/reference/%s) ([test](%s))", issue.title, issue.file, files[issue.test]))
 		}
+		if !kind.inReadme {
+			others += len(lines)
+			continue
+		}
 		section.Paragraph("### %s", kind.heading)
 		section.Paragraph("%s", strings.Join(lines, "\n"))
 	}
+
+	limits := 0
+	for _, kind := range issuesIn(t, "limits") {
+		limits += len(kind.issues)
+	}
+	section.Paragraph("### Other issues, and limits")
+	section.Paragraph("Another [%d known issues](docs/reference/known-issues.md#can-stop-or-slow-the-service) can stop or slow the service.\n"+
+		"The promises also have [%d limits](docs/reference/limits.md): losses and wrong answers that no fix could end without breaking another promise.", others, limits)
+
 	readme, err := os.ReadFile(filepath.Join(harness.Root(t), "README.md"))
 	harness.Must(t, err)
 	written, _, _ := strings.Cut(string(readme), KnownIssuesHeading)

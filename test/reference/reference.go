@@ -1,5 +1,5 @@
 // Package reference makes the pages of docs/reference that follow from the code: flags,
-// topic settings, metrics and the list of known issues.
+// topic settings, metrics and the lists of known issues and limits.
 //
 // Each page has a test that makes it and compares it with the file, so a page cannot
 // fall behind. `make docs` runs those tests with TARN_WRITE_DOCS set, and they write the files.
