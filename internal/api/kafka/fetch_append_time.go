@@ -1,21 +1,24 @@
 package kafka
 
-// The type of a timestamp is not stored: a consumer is told the one that the topic has now,
-// unless it is from before the topic got LogAppendTime. Each record keeps the time that it was stored with.
+// A consumer is told the timestamp type that each event was written with, whatever its topic has now.
 
 import (
-	"time"
+	"slices"
 
 	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
-// markAppendTimes cuts the batches of LogAppendTime topics anew, into one for each timestamp. Their
+// markAppendTimes cuts the batches that brokers stamped anew, into one for each timestamp. Their
 // headers may make the reply grow by what needs no claim of memory, within the consumer's limits.
 func (f *fetchCall) markAppendTimes() {
 	spare := min(f.limits.MaxBytes-f.foundBytes(), smallReplyBytes)
 	for i := range f.wants {
 		w := &f.wants[i]
-		if w.Err != nil || len(w.Batches) == 0 || !w.Topic.Config.UsesAppendTime() {
+		if w.Err != nil || len(w.Batches) == 0 {
+			continue
+		}
+		// The batches are asked too, since this broker may not have heard of a change yet.
+		if !w.Topic.BeganWithAppendTime() && !slices.ContainsFunc(w.Batches, read.Shifted.HasOtherTimestampType) {
 			continue
 		}
 		found := read.SizeOf(w.Batches)
@@ -27,12 +30,9 @@ func (f *fetchCall) markAppendTimes() {
 
 // asAppendTime returns as many of w's records as fit maxBytes, and at least one batch.
 func asAppendTime(w *read.PartitionFetch, maxBytes int) (marked []read.Shifted, _ error) {
-	size, sinceMs := 0, w.Topic.AppendTimeMs
-	if sinceMs > time.Now().UnixMilli() {
-		sinceMs = 0 // the broker that changed the topic had a wrong clock
-	}
+	size := 0
 	for _, stored := range w.Batches {
-		batches, err := stored.AsAppendTime(w.Offset-stored.Shift, sinceMs)
+		batches, err := stored.WithTimestampTypes(w.Offset-stored.Shift, w.Topic.IsAppendTime)
 		if err != nil {
 			return nil, err
 		}

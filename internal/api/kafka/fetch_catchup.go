@@ -50,7 +50,7 @@ func (c *catchUp) widen(f *fetchCall) *read.PartitionFetch {
 		return w.Err == nil && w.Offset == c.next && w.MaxBytes == defaultPartitionBytes && cellOf(&w) == c.cell
 	})
 	switch {
-	case i < 0, f.wants[i].Topic.Config.UsesAppendTime(): // whose batches cannot be joined
+	case i < 0, f.wants[i].Topic.EverUsedAppendTime(): // whose batches cannot be joined
 		c.earned = defaultPartitionBytes
 	case gap > slowGap:
 		c.earned = max(c.earned/4, defaultPartitionBytes)

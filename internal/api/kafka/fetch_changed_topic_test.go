@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestARunningConsumerNeverGetsADeletedNamesakesEvents(t *testing.T) {
@@ -36,7 +35,7 @@ func TestEventsFromBeforeLogAppendTimeKeepTheirTimestampType(t *testing.T) {
 
 func TestPostdatedEventsFromBeforeLogAppendTimeKeepTheirTimestampType(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, relabelled(t, time.Now().Add(time.Hour).UnixMilli()))
+	expect(t, "the verdict", relabelled(t, time.Now().Add(time.Hour).UnixMilli()), nil)
 }
 
 // relabelled is the verdict on an event that a producer has stamped before its topic gets LogAppendTime.

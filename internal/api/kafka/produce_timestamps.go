@@ -4,7 +4,7 @@ package kafka
 //
 //   - The append time is when the broker admitted the batch. Batches that are on their way
 //     together can take offsets in another order, so it does not strictly rise with the offsets.
-//   - A retry is told its original's append time.
+//   - A retry is told its original's append time, or none, even if the topic's type has changed since.
 //   - As in Kafka, bounds apply only to CreateTime, and not to a record without a timestamp.
 
 import (
@@ -49,6 +49,7 @@ func (p *produceCall) applyTimestampRules(nowMs int64) {
 			last = b.Topic
 			rule = timestampRuleOf(last.Config, nowMs)
 		}
+		b.OtherTimestampType = b.Topic.HasOtherTimestampType()
 		if rule.stamps {
 			b.Restamping = ingest.StampedByBroker
 			b.Err = b.Stamp(nowMs)

@@ -12,6 +12,13 @@ import (
 // appendTimeMask tells a consumer that all of a batch's records have its largest timestamp, and that a broker set it.
 const appendTimeMask = 0x08
 
+// otherTimestampTypeMask is Tarn's own, in the high byte of a batch's attributes, which Kafka does not use.
+// Consumers never see it. See journal/timestamp-type-of-each-event.md.
+const otherTimestampTypeMask = 0x80
+
+// HasOtherTimestampType returns the OtherTimestampType of all b's records.
+func (b Built) HasOtherTimestampType() bool { return b[atAttributes]&otherTimestampTypeMask != 0 }
+
 // Stamp gives every record of a batch that Parse accepted one timestamp. It rewrites
 // Records in place, which can only shrink them.
 func (b *Batch) Stamp(timestamp int64) error {
@@ -50,21 +57,27 @@ func (b *Batch) Stamp(timestamp int64) error {
 	return nil
 }
 
-// AsAppendTime returns b's records from an offset on, in batches that are marked LogAppendTime
-// unless they are from before sinceMs. Each has only one timestamp. The last ends where b does.
-func (b Built) AsAppendTime(from Offset, sinceMs int64) (batches []Built, err error) {
+// WithTimestampTypes returns b's records from an offset on, in batches that tell a consumer their type.
+// One that is marked LogAppendTime has only one timestamp. The last ends where b does.
+func (b Built) WithTimestampTypes(from Offset, isAppendTime func(*Record) bool) (batches []Built, err error) {
 	builder := NewBuilder(make([]byte, 0, len(b)+len(b)/8), 0)
 	builder.AnySize()
+	wasStamped := false
 	err = Scan(b, func(offset Offset, r *Record) error {
 		if offset < from {
 			return nil
 		}
-		if r.Timestamp != builder.baseTimestamp {
+		stamped := isAppendTime(r)
+		if stamped != wasStamped || stamped && r.Timestamp != builder.baseTimestamp {
 			builder.Finish()
 		}
+		wasStamped = stamped
+
+		served := *r
+		served.OtherTimestampType = false
 		builder.SkipTo(offset)
-		builder.Add(r)
-		if r.Timestamp >= sinceMs {
+		builder.Add(&served)
+		if stamped {
 			builder.buf[builder.start+atAttributes+1] = appendTimeMask
 		}
 		return nil

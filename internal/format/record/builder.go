@@ -47,6 +47,7 @@ type Builder struct {
 	first, last Offset // of the open batch's records
 
 	baseTimestamp, maxTimestamp int64
+	otherTimestampType          bool // of all the open batch's records
 
 	anySize bool
 }
@@ -62,7 +63,7 @@ func (b *Builder) SkipTo(offset Offset) { b.next = offset }
 
 // Add appends a copy of r.
 func (b *Builder) Add(r *Record) {
-	b.begin(r.Timestamp, nullableSize(r.Key)+nullableSize(r.Value)+
+	b.begin(r.Timestamp, r.OtherTimestampType, nullableSize(r.Key)+nullableSize(r.Value)+
 		varintSize(int64(r.Headers.Count))+len(r.Headers.Wire))
 	b.buf = appendNullable(b.buf, r.Key)
 	b.buf = appendNullable(b.buf, r.Value)
@@ -77,7 +78,7 @@ func (b *Builder) AddBatch(batch *Batch) {
 		body, at = nullableAt(batch.Records, at)
 		delta, rest := varintAt(body, 1)
 		_, rest = varintAt(body, rest)
-		b.begin(batch.BaseTimestamp+delta, len(body)-rest)
+		b.begin(batch.BaseTimestamp+delta, batch.OtherTimestampType, len(body)-rest)
 		b.buf = append(b.buf, body[rest:]...)
 	}
 }
@@ -113,10 +114,11 @@ func seal(batch []byte, count int, lastDelta Offset, baseTimestamp, maxTimestamp
 }
 
 // begin writes a record up to its key. restBytes will follow.
-func (b *Builder) begin(timestamp int64, restBytes int) {
+func (b *Builder) begin(timestamp int64, otherTimestampType bool, restBytes int) {
 	if b.count > 0 {
 		full := !b.anySize && len(b.buf)-b.start+restBytes > TargetBatchBytes
-		if full || b.next-b.first > maxOffsetDelta || !near(b.baseTimestamp, timestamp) {
+		alike := near(b.baseTimestamp, timestamp) && otherTimestampType == b.otherTimestampType
+		if full || b.next-b.first > maxOffsetDelta || !alike {
 			b.Finish()
 		}
 	}
@@ -124,6 +126,10 @@ func (b *Builder) begin(timestamp int64, restBytes int) {
 		b.first = b.next
 		b.start, b.baseTimestamp, b.maxTimestamp = len(b.buf), timestamp, timestamp
 		b.buf = append(b.buf, make([]byte, HeaderBytes)...)
+		b.otherTimestampType = otherTimestampType
+		if otherTimestampType {
+			b.buf[b.start+atAttributes] = otherTimestampTypeMask
+		}
 	}
 	timeDelta, offsetDelta := timestamp-b.baseTimestamp, int64(b.next-b.first)
 	b.buf = binary.AppendVarint(b.buf, int64(1+varintSize(timeDelta)+varintSize(offsetDelta)+restBytes))

@@ -22,6 +22,9 @@ type Record struct {
 	Timestamp  int64 // milliseconds, exactly as produced: any value can occur
 	Key, Value []byte
 	Headers    Headers
+	// OtherTimestampType says that the type of Timestamp is not the one that the topic had first.
+	// Hash leaves it out, so that a retry is recognised across a change of the type.
+	OtherTimestampType bool
 }
 
 // Headers holds a record's headers in their wire form, without the count.

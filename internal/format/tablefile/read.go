@@ -133,12 +133,14 @@ func (r *rowReader) readPlace(e *Event) {
 	offset, _ := r.number(offsetLeaf)
 	e.Partition, e.Offset = int32(partition), record.Offset(offset)
 	e.Timestamp = record.NoTimestamp
-	if micros, ok := r.number(timestampLeaf); ok {
+	micros, shown := r.number(timestampLeaf)
+	millis, raw := r.number(rawTimestampLeaf)
+	if shown {
 		e.Timestamp = micros / 1000
-	}
-	if millis, ok := r.number(rawTimestampLeaf); ok {
+	} else if raw {
 		e.Timestamp = millis
 	}
+	e.OtherTimestampType = shown && raw
 }
 
 // read fills e with the next row, and reports whether it could.

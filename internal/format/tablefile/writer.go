@@ -98,7 +98,7 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	v[partitionLeaf].AddNumber(0, int64(partition))
 	v[offsetLeaf].AddNumber(0, int64(offset))
 	v[commitTimeLeaf].AddNumber(0, commitMillis*1000)
-	w.addTimestamp(r.Timestamp)
+	w.addTimestamp(r)
 	addNullable(&v[keyLeaf], 0, r.Key)
 	w.addHeaders(r.Headers)
 	w.setKey(r)
@@ -231,7 +231,10 @@ func (w *Writer) addValue(value, schemaHeader []byte, commitMillis int64) {
 }
 
 // addTimestamp keeps a timestamp that engines cannot show as a number, in a column of its own.
-func (w *Writer) addTimestamp(millis int64) {
+// Any other is in both columns if it has OtherTimestampType. Only a producer can have given one
+// that is absent or cannot be shown, so those need no mark.
+func (w *Writer) addTimestamp(r *record.Record) {
+	millis := r.Timestamp
 	shown, raw := &w.file.vectors[timestampLeaf], &w.file.vectors[rawTimestampLeaf]
 	switch {
 	case millis == record.NoTimestamp:
@@ -239,7 +242,11 @@ func (w *Writer) addTimestamp(millis int64) {
 		raw.AddLevels(0, 0)
 	case minTimestamp <= millis && millis <= maxTimestamp:
 		shown.AddNumber(0, millis*1000)
-		raw.AddLevels(0, 0)
+		if r.OtherTimestampType {
+			raw.AddNumber(0, millis)
+		} else {
+			raw.AddLevels(0, 0)
+		}
 	default:
 		shown.AddLevels(0, 0)
 		raw.AddNumber(0, millis)

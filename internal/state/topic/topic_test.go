@@ -178,7 +178,10 @@ func TestStoredTopicHasNotChanged(t *testing.T) {
 		Name: "a.b", ID: ID{1}, Table: "a_b", Partitions: 25, Spans: []Span{{3, 5}, {40, 20}}, Config: Config{RetentionMs: "1"}, CreatedMs: 7,
 	}))
 	golden.Equal(t, "topic-append-time.golden", topicFormat.Marshal(&Topic{
-		Name: "a", ID: ID{1}, Table: "a", Partitions: 1, Spans: []Span{{3, 1}}, CreatedMs: 7, User: "ana", AppendTimeMs: 9,
+		Name: "a", ID: ID{1}, Table: "a", Partitions: 1, Spans: []Span{{3, 1}}, CreatedMs: 7, User: "ana", Level5AppendTimeMs: 9,
+	}))
+	golden.Equal(t, "topic-first-timestamp-type.golden", topicFormat.Marshal(&Topic{
+		Name: "a", ID: ID{1}, Table: "a", Partitions: 1, Spans: []Span{{3, 1}}, CreatedMs: 7, FirstTimestampType: LogAppendTime,
 	}))
 }
 
