@@ -49,5 +49,5 @@ And each change would add up to 50,000 offsets to a value that every node holds.
 ## Tests
 
 `timestamp_types_test.go` in `api/kafka` has both directions, backdated and postdated events, and writers and readers with each version of a topic.
-The one in `format/tablefile` has writing and merging, and the write path's contract has retries, from memory and from the store.
-No test restores or repairs a topic with marks. Both keep blocks as they are or copy whole records, which was only read in the code.
+The one in `format/tablefile` has writing and merging, and the one in `recovery/restore` a restore, of blocks and of files. The write path's contract has retries.
+No test repairs a topic with marks. A repair copies whole records, which was only read in the code.
