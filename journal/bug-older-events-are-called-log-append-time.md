@@ -1,4 +1,6 @@
-# A change to LogAppendTime relabelled a topic's older events (narrowed)
+# A change to LogAppendTime relabelled a topic's older events
+
+Level 5 narrowed it as below. Level 6 fixed it, by [marking events](timestamp-type-of-each-event.md).
 
 **How it showed.** The author listed it as a cost of [not storing the type](log-append-time.md), and a test showed it.
 
@@ -8,7 +10,7 @@
 
 **Cost.** A stored field. For as long as two brokers' clocks differ, the first events after the change can be called `CreateTime`.
 
-**Still open** for events that their producer dated after the change, and for the change back. Going by time there too would relabel new events that are copied in with old timestamps.
+**That left it open** for events that their producer dated after the change, and for the change back. Going by time there too would relabel new events that are copied in with old timestamps.
 An exact answer needs the type with each event, or each partition's end at the change, which no one commit sees. Neither was built.
 
 No rule for readers can be exact. An event that its producer dated at noon, and one that a broker stamped at noon, have the same stored timestamp.

@@ -7,7 +7,7 @@ rewrites it. The acknowledgement, a retry's acknowledgement, the stream and the 
 
 ## Options
 
-Only the second was built.
+Only the second was built at first. Level 6 added [a cheaper form of the third](timestamp-type-of-each-event.md).
 
 | Way | For | Against |
 |---|---|---|
