@@ -1,0 +1,52 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/catalogtest"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// The reset to 5 is confirmed, and only its note has it. No answer would be right too.
+func TestNoOldOffsetIsReadFromARolledBackCatalogThatTakesNoWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		first := s.rolledForward(s.catalog)
+		s.commitOffset(first, 10)
+		old := catalog.NewFaulty(catalogtest.Copy(t, s.catalog), 1, catalog.Faults{})
+		defer old.Close()
+		s.commitOffset(first, 5)
+
+		old.SetHook(func(context.Context, catalog.Txn, func() (catalog.Result, error)) (catalog.Result, error) {
+			return catalog.Result{}, catalog.ErrUnknown
+		})
+		member := must(s.startOn(old, s.store)).cfg.Cluster
+		readOffset := func() (int64, error) {
+			ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+			defer cancel()
+			group, err := groupstore.Read(ctx, member.Catalog(), "g")
+			if err != nil {
+				return 0, err
+			}
+			offset, _ := group.Offsets.Get(notedPartition)
+			return offset.At, nil
+		}
+		var verdict error
+		if at, err := readOffset(); err == nil && at != 5 {
+			verdict = fmt.Errorf("the group is at %d, though its reset to 5 was confirmed", at)
+		}
+
+		old.SetHook(nil)
+		s.rolledForward(old)
+		if at := must(readOffset()); at != 5 {
+			t.Errorf("once the catalog takes writes, the group is at %d", at)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
