@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -148,6 +150,48 @@ func TestCommitsInTheBackgroundKeepUpAndShareTheirTransactionsAndNotes(t *testin
 			})
 		})
 	}
+}
+
+// Java keeps only so many requests under way. It queues the others, and fails those that wait too long.
+func TestNoBackgroundCommitTimesOutInJavasOwnQueue(t *testing.T) {
+	tier.Slow(t)
+	const (
+		maxInFlight    = 100
+		requestTimeout = 30 * time.Second
+		perSecond      = 10_000
+		seconds        = 5
+	)
+	script(t, calm, func(t *testing.T, w *world) {
+		member := w.newCommitter(t, 1, 45*time.Second)
+		defer member.conn.Close()
+		var inFlight []kmsg.Request
+		receive := func() {
+			reply := must(replyOver[*kmsg.OffsetCommitResponse](member.conn, inFlight[0]))
+			must(0, kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode))
+			inFlight = inFlight[1:]
+		}
+
+		var verdict error
+		began := time.Now()
+		for n := range perSecond * seconds {
+			queued := began.Add(time.Duration(n) * time.Second / perSecond)
+			time.Sleep(time.Until(queued))
+			if len(inFlight) == maxInFlight {
+				receive()
+			}
+			if time.Since(queued) > requestTimeout {
+				verdict = fmt.Errorf("commit %d has waited too long for its turn", n)
+				break
+			}
+			commit := member.nextCommit()
+			must(0, sendOver(member.conn, commit))
+			inFlight = append(inFlight, commit)
+		}
+		for len(inFlight) > 0 {
+			receive()
+		}
+		knownbug.Shows(t, verdict)
+	})
 }
 
 // Each commit waits for five seconds, which is longer than the session.
