@@ -1,14 +1,17 @@
 package clients
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -73,6 +76,18 @@ func TestAKafkaJSRewindOutlastsAPauseOfTheCatalog(t *testing.T) {
 		}
 		return set, err
 	}
+
+	// A lag monitor's reads make the coordinator notice the pause.
+	watcher := kadm.NewClient(c.Client())
+	watching, stop := context.WithCancel(t.Context())
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer stop()
+	reads.Go(func() {
+		for backoff.Sleep(watching, 10*time.Millisecond) == nil {
+			_, _ = watcher.FetchOffsets(watching, topic)
+		}
+	})
 
 	for round, offset := range []int64{9, 5, 1} {
 		_, err := fmt.Fprintln(admin.input, offset)

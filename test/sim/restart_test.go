@@ -2,11 +2,13 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
@@ -128,8 +130,9 @@ func TestNoGroupIsLeftOutOfAListingThatSpansAHandover(t *testing.T) {
 					}
 				}
 				leave(t, w, senior)
-				if listed, err := w.listPersistently(t, senior.name, nil); listed != listedGroups && err == nil {
-					t.Errorf("the broker that leaves lists %d groups of %d, with no error", listed, listedGroups)
+				// It cannot know whether the client has them from its successor too, so it refuses for good.
+				if listed, err := w.listPersistently(t, senior.name, nil); listed != 0 || !errors.Is(err, kerr.UnknownServerError) {
+					t.Errorf("the broker that leaves lists %d groups of %d, with the error %v", listed, listedGroups, err)
 				}
 				if listed := w.countGroups(t, others...); listed != listedGroups {
 					t.Errorf("the others list %d groups of %d", listed, listedGroups)

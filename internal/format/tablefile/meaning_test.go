@@ -23,7 +23,7 @@ import (
 //
 //   - every cell holds a scalar of its event, from the place that its column stands for;
 //   - a column always stands for the same field, spelled the same way;
-//   - a cell of JSON that has been seen is still there, and any other row that has caught up has the cells of a new one;
+//   - a cell that has been seen is still there (see isKept), and a binary row that has caught up has the cells of a new one;
 //   - a field's name is only on a column that has all its values: see checkNames;
 //   - a scalar that is in no column is in _kafka_extra or _kafka_value, from format level 2.
 //
@@ -374,6 +374,20 @@ func fillsColumn(f *shred.Field, id int) bool {
 	return f.Column == id || slices.ContainsFunc(f.Fields, func(child *shred.Field) bool { return fillsColumn(child, id) })
 }
 
+// isKept reports whether a row still has as much of a cell as a backfill must keep.
+func (s *story) isKept(seen cell, e *storyEvent, cells []cell) bool {
+	switch {
+	case slices.ContainsFunc(cells, seen.equals):
+		return true
+	case s.language == shred.JSON:
+		return false
+	case s.renaming, e.ahead:
+		return true // defaults, aliases and borrowed fields follow the newest version
+	}
+	// A retyped Avro field may leave a column of one of its other types.
+	return s.language == shred.Avro && slices.ContainsFunc(cells, func(c cell) bool { return c.value == seen.value })
+}
+
 // inspect checks a file's rows.
 func (s *story) inspect(data []byte) {
 	rows := readRows(s.t, data)
@@ -386,7 +400,7 @@ func (s *story) inspect(data []byte) {
 			fail("consumers get %q", got.Value)
 		}
 		for _, c := range e.seen {
-			if s.language == shred.JSON && !slices.ContainsFunc(row.cells, c.equals) {
+			if !s.isKept(c, e, row.cells) {
 				fail("the cell %v has changed or is gone", c)
 			}
 		}
