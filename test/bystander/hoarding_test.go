@@ -142,6 +142,8 @@ func TestDeletingGoesOnInAFullCatalog(t *testing.T) {
 	s.CreateTopic("theirs", 1)
 	admin := kadm.NewClient(s.Client())
 	harness.Must(t, commit(t.Context(), admin, "doomed", 1))
+	kept := s.Feed("kept", 3)
+	harness.Must(t, kept.Send(10))
 
 	raw, err := catalog.Dial(catalog.EtcdConfig{Endpoints: s.Info().Catalog, KeepRoom: true})
 	harness.Must(t, err)
@@ -174,6 +176,14 @@ func TestDeletingGoesOnInAFullCatalog(t *testing.T) {
 		}
 		return nil
 	})
+	if quota := s.Sum(up.Broker, "tarn_catalog_quota_bytes"); quota != 32<<20 {
+		t.Errorf("the alerts would take the quota for %v", quota)
+	}
+	var consumed harness.Digest
+	s.Stream("kept", func(r *kgo.Record) { consumed.Add(r) })
+	if _, acked := kept.Acked(); consumed != acked {
+		t.Errorf("%v were acknowledged, but the stream has %v", acked, consumed)
+	}
 	// A broker that wrote on would take the room that deleting needs.
 	acknowledged := make(chan error, 1)
 	s.Client().Produce(t.Context(), &kgo.Record{Topic: "theirs"}, func(_ *kgo.Record, err error) { acknowledged <- err })
