@@ -39,6 +39,7 @@ The rules are in [the package's comment](../internal/state/chain/chain.go).
 - **A refusal is not yet a fence.** After a 412 the client reads the object, and its own bytes are a success. After a 409, which Amazon gives when a delete overtakes the upload, it tries again.
 - **A fence has seven bytes, and not none.** A listing tells it from a segment by its size. If it were empty, a segment that had lost all its bytes would be passed over in silence.
 - **Fences stay for good.** The lease stays too: it stops a living node before the restore walks, and it is all that guards notes and images.
+  With fences, the test of events passed even without the restore's wait, as a planted bug showed. `TestNoChangeIsConfirmedThatARestoreHasMissed` now guards that wait.
 - **A hash digit follows `log/`.** One listing still covers all sixteen ranges, and skips ahead only after a page of unwanted names. A listing for each range would have cost an idle cluster a request a second.
 
 **Images are not numbered; stamps are.** An image's name tells its kind, revisions and generation, and every reader goes by that. So a small object beside it says "the catalog has reached this revision", under the next number.

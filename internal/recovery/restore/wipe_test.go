@@ -28,11 +28,12 @@ import (
 
 // A broker is the write path and a Recorder, behind unreliable links.
 type broker struct {
-	catalog *catalog.Faulty
-	store   *objstore.Faulty
-	topics  *topic.Registry
-	writer  *ingesttest.Node
-	stop    func()
+	catalog  *catalog.Faulty
+	store    *objstore.Faulty
+	topics   *topic.Registry
+	writer   *ingesttest.Node
+	recorder *backup.Recorder
+	stop     func()
 }
 
 // startBroker does not follow the topics, so it learns only what a commit forces it to.
@@ -46,17 +47,17 @@ func startBrokerIn(t *testing.T, network *ingesttest.Network, cat *catalog.Memor
 	b := &broker{catalog: catalog.NewFaulty(cat, seed, catalog.Faults{}), store: objstore.NewFaulty(store, seed)}
 	member := must(cluster.Join(ctx, b.catalog, b.store))
 	b.topics = must(topic.Open(ctx, b.catalog, member, quiet))
-	recorder := must(backup.Open(ctx, backup.Config{Catalog: b.catalog, Store: b.store, Cluster: member, BackupEvery: 3 * time.Second, Logger: quiet}))
+	b.recorder = must(backup.Open(ctx, backup.Config{Catalog: b.catalog, Store: b.store, Cluster: member, BackupEvery: 3 * time.Second, Logger: quiet}))
 	reader := read.New(read.Config{Catalog: b.catalog, Store: b.store, Topics: b.topics, Logger: quiet})
 	b.writer = network.Add(ingest.Config{
 		Catalog: b.catalog, Store: b.store, Cluster: member, Topics: b.topics, Tail: reader, Stream: reader,
 		Broker: int32(seed), Now: time.Now, Logger: quiet,
-	}, sequence.Config{Transcript: recorder, CheckpointEntries: 8})
+	}, sequence.Config{Transcript: b.recorder, CheckpointEntries: 8})
 	b.store.SetFaults(objstore.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 150 * time.Millisecond})
 	var parts sync.WaitGroup
 	parts.Go(func() { reader.Run(ctx) })
 	parts.Go(func() { b.writer.Run(ctx) })
-	parts.Go(func() { _ = recorder.Run(ctx) })
+	parts.Go(func() { _ = b.recorder.Run(ctx) })
 	parts.Go(func() { _ = member.Run(ctx) })
 	b.stop = sync.OnceFunc(func() {
 		cancel()
