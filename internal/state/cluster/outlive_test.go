@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -58,6 +59,47 @@ func TestABreakOrASilenceEndsNoRun(t *testing.T) {
 		f.appendAll(m)
 		if told.Load() {
 			t.Error("the node has dropped what it read")
+		}
+	})
+}
+
+// None of them will stamp. Had they taken turns, one would end in each checkerPatience.
+func TestNodesDoNotWaitForEachOtherToEndTheirRuns(t *testing.T) {
+	withNode(t, func(t *testing.T, f *fleet, _ *member, _ *atomic.Bool) {
+		f.start(9)
+		for _, m := range f.nodes[1:] {
+			succeeded(0, m.keepToOneRun(func() {}))
+		}
+		f.restartCatalog()
+
+		ctx, cancel := context.WithTimeout(t.Context(), checkerPatience)
+		defer cancel()
+		var reads sync.WaitGroup
+		for i, m := range f.nodes {
+			reads.Go(func() {
+				if _, err := m.Catalog().Read(ctx, catalog.Latest); !errors.Is(err, ErrRestarted) {
+					t.Errorf("node %d got %v", i, err)
+				}
+			})
+		}
+		reads.Wait()
+	})
+}
+
+// After a restart of the catalog no node runs, so every knock goes unanswered.
+func TestAnUnansweredKnockIsNoAbsence(t *testing.T) {
+	withNode(t, func(t *testing.T, f *fleet, m *member, _ *atomic.Bool) {
+		m.link.CutOff(true)
+		joining := succeeded(Join(t.Context(), f.address, f.store))
+		var checks atomic.Int64
+		joining.CheckWhenInDoubt(func(context.Context) error {
+			checks.Add(1)
+			return nil
+		})
+
+		succeeded(0, joining.Introduce(t.Context()))
+		if n := checks.Load(); n != 0 {
+			t.Errorf("a node that heard from the catalog throughout has checked the bucket %d more times", n)
 		}
 	})
 }
