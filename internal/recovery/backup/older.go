@@ -24,6 +24,8 @@ const (
 	firstWithClaims level.Level = 4
 	// firstWithNotes is the first level at which a commit waits for the bucket, though it only steps forward.
 	firstWithNotes level.Level = 5
+	// From firstWithDurability on every seek waits for the bucket, and a group can choose that its steps forward do not.
+	firstWithDurability level.Level = 6
 )
 
 // rootRanges are the keys of a recovery root.
@@ -44,6 +46,9 @@ func (f *Found) LacksDrains() bool {
 
 // LacksNotes reports whether the lost cluster has confirmed ordinary commits before the bucket had them.
 func (f *Found) LacksNotes() bool { return f.Level < firstWithNotes }
+
+// HadDurability reports whether the lost cluster's groups could choose their commit.durability.
+func (f *Found) HadDurability() bool { return f.Level >= firstWithDurability }
 
 // HadClaims reports whether the lost cluster's segments have its newest entries.
 func (f *Found) HadClaims() bool { return f.Level >= firstWithClaims }

@@ -22,3 +22,16 @@ func TestTheAccountOfAnEarlierReleaseSaysThatAnyLastCommitMayBeLost(t *testing.T
 		})
 	}
 }
+
+func TestTheAccountNamesTheCommitsThatItsReleaseConfirmedEarly(t *testing.T) {
+	for from, want := range map[level.Level]string{5: "KafkaJS's seeks", 6: "commit.durability=catalog"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.record()
+			makeImagesOfLevel(w.ctx, w.Store, from)
+			if account := must(Run(w.ctx, w.config(catalog.NewMemory()))); !strings.Contains(account, want) {
+				t.Errorf("the account from level %d says nothing of %s:\n%s", from, want, account)
+			}
+		})
+	}
+}
