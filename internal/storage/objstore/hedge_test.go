@@ -239,3 +239,17 @@ func TestCallsWhoseConnectionsAllDiedSoonGetNewOnes(t *testing.T) {
 		}
 	})
 }
+
+// Rolling forward asks for hundreds of names that do not exist, and the cluster waits for the slowest.
+func TestAnAnswerOfNotFoundPaysForHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := testHedger()
+		missing := finalError{ErrNotFound}
+		for i := range 2 * maxSaved {
+			_, starts, err := play(h, 0, step{5 * time.Second, missing}, step{ms, missing})
+			if !errors.Is(err, ErrNotFound) || len(starts) != 2 {
+				t.Fatalf("slow call %d made %d attempts, and ended with %v", i, len(starts), err)
+			}
+		}
+	})
+}
