@@ -28,7 +28,7 @@ Two smaller faults let reads through before the catalog was rolled forward. A se
 ## What it costs, and what is left
 
 - Clients' connections are closed, the cache of blocks starts empty, and the parts' counters start from zero.
-- Every node repeats the checks of a start: listings of the images and marks, and up to two seconds for a knock that nobody answers. That was not measured with hundreds of nodes.
+- Every node repeats the checks of a start: listings of the images and marks, and up to two seconds for a knock that nobody answers. That was not measured with hundreds of nodes. With four, [writes resume after 8 to 10 s](runs-level-6-faults.md#a-restart-of-the-catalog-was-slow).
 - Rolling forward is unchanged: 16 bands at once, after one listing and up to 512 trailers at once. It took 20 to 34 s at a million events a second and more. Where that time goes has not been profiled.
 - Doubts and lapses are still two mechanisms, and the code for an etcd without an incarnation is still there.
 - A catalog that is put back together with its members' memory has no new incarnation. Only a lapse covers that, and the node keeps its caches. This was argued, and not run.
