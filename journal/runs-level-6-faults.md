@@ -9,7 +9,7 @@ Up to four clusters shared three cores of a busy machine, on the `standard` stor
 |---|---|
 | `larkfield` in three zones, 3,000 events a second for a minute | 180,000 events, p99 460 ms, table lag at most 7.2 s, no violation |
 | The same for two minutes on six brokers, with ten kills, pauses and drains of nodes, zones and the whole catalog | 360,000 events, no violation. Lateness was not judged: the p99 was 38 s, before the fixes below |
-| All catalog members killed, eight times, with a broker paused; twice they were killed again at once. Four runs | Nothing broke. In the first run, which was the one examined, no node exited, goroutines and sockets fell back to their first level, and heaps went from 11–13 MiB to 18–22, against 14–25 at level 5 |
+| All catalog members killed, eight times, with a broker paused; twice they were killed again at once. Four runs | Nothing broke. No node exited. In the first run, which was the one examined, goroutines and sockets fell back to their first level, and heaps went from 11–13 MiB to 18–22, against 14–25 at level 5 |
 | A restore beside a frozen broker, which wakes afterwards. Again with a restart of the catalog before the freeze, and one during it | Nothing broke. The woken broker took a write after 3 to 4 s |
 | Six groups with `commit.durability=catalog`, half of them rewinding. All nodes die with the catalog's disks | None skipped. They lost at most 0.09 s of commits, also in a storm, and 1.03 s by the client's clock if the store had hung for 3 s. With the disks kept they lost none |
 | Pipelined producers without idempotence that follow Metadata, through 25 kills, pauses and cuts. In no zone, and in two | 23,000 pairs of neighbours, all in order |
@@ -26,8 +26,8 @@ Seconds from the members' start to the first acknowledged write, on three broker
 | Build | Restarts | Seconds |
 |---|---|---|
 | Level 5 | 16 | 2.6 to 7.5, mostly 3 to 4 or about 6 |
-| [One run](one-run.md), as first built | 7 | 12.5 to 17.0 |
-| With the first two fixes | 14 | 8.0 to 16.0 |
+| [One run](one-run.md), as first built | 8 | 12.5 to 17.0 |
+| With the first two fixes | 16 | 8.0 to 16.0 |
 | With all three | 8 | 7.7 to 10.5 |
 
 Samples of the nodes' stacks showed three causes. The first two were not measured apart.
