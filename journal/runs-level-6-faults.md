@@ -11,6 +11,7 @@ Up to four clusters shared three cores of a busy machine, on the `standard` stor
 | The same for two minutes on six brokers, with ten kills, pauses and drains of nodes, zones and the whole catalog | 360,000 events, no violation. Lateness was not judged: the p99 was 38 s, before the fixes below |
 | All catalog members killed, eight times, with a broker paused; twice they were killed again at once. Four runs | Nothing broke. No node exited. In the first run, which was the one examined, goroutines and sockets fell back to their first level, and heaps went from 11–13 MiB to 18–22, against 14–25 at level 5 |
 | A restore beside a frozen broker, which wakes afterwards. Again with a restart of the catalog before the freeze, and one during it | Nothing broke. The woken broker took a write after 3 to 4 s |
+| The catalog put back by a moment, four times under load, with the first two fixes below | Nothing broke. It was rolled forward once, and refused and restored three times |
 | Six groups with `commit.durability=catalog`, half of them rewinding. All nodes die with the catalog's disks | None skipped. They lost at most 0.09 s of commits, also in a storm, and 1.03 s by the client's clock if the store had hung for 3 s. With the disks kept they lost none |
 | Pipelined producers without idempotence that follow Metadata, through 25 kills, pauses and cuts. In no zone, and in two | 23,000 pairs of neighbours, all in order |
 | The store hangs for 70 s. Then it is dead for 70 s, and the catalog restarts meanwhile | Nothing broke. Writes resumed 2 to 3 s after the first, and 16 s after the second, before the fixes |
