@@ -24,6 +24,12 @@ It now falls back on the other marks (`TestTheNewestMarkIsWrittenAgainThoughEver
 **A lost image and a lost segment kept a node from starting** (seed 1187), although others were running on that bucket. Their fresh mark now settles it (`TestARunningNodeVouchesForABucketThatHasLostItsLastImageAndSegment`).
 With no node running, such a bucket is still taken for a copy.
 
+**One unanswered knock ended a start** (`TestNoDamageGivesAWrongAnswer`, seed 11). The newest segment was lost for five seconds, and the other broker's store was failing, so no mark came in 2 s. The segment was back before the node exited.
+The node now looks again after the knock. While a broker or a compactor is announced, it waits and serves nothing, since that one may yet vouch or store an image. An answer whose mark cannot be listed no longer counts as a refusal either.
+It exits once a node answers with a mark that the bucket lacks, or none is announced. The tests are in `recovery/backup/open_test.go`.
+A longer knock would only have moved the limit, and slowed every first start. The keys in `pulse/` outlive a crash, so waiting on them could hide a real copy for good.
+A node that has withdrawn its announcement for lack of the store, or lost it in a pause, counts as not running. If all have, and the objects stay lost, the start still ends.
+
 **Commands took a fresh copy for the bucket.** `tarn repair --accept-loss` then made a hole, in the live catalog, of each event that the copy lacked. A command that changes the catalog now asks the running
 nodes for a mark, as a starting node does, and without an answer looks for the last image and its segments (`TestARepairGivesUpNoEventThatOnlyACopyOfTheBucketLacks`). That costs the time of a mark, or 2 s if no node runs.
 `tarn backup` only asks the nodes, so it stays the way to vouch for a bucket that has really lost both (`TestABackupVouchesForABucketThatHasLostItsLastImageAndSegment`).
