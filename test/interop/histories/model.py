@@ -228,7 +228,10 @@ class History:
             return False
         if self.format == AVRO:
             earlier = [alias for alias in target.aliases if alias != name] if self.chance(0.7) else []
-            target.aliases = earlier + [target.name] * self.chance(0.8)
+            aliases = earlier + [target.name] * self.chance(0.8)
+            # Avro's specification lets no two fields share an alias, and the registry refuses that.
+            taken = {alias for f in record.fields if f is not target for alias in f.aliases}
+            target.aliases = [alias for alias in aliases if alias not in taken]
         target.name = name
         return True
 

@@ -10,6 +10,7 @@ import pickle
 import subprocess
 import sys
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -21,13 +22,19 @@ from model import PLAIN, History
 
 # AT_ONCE histories go through their steps together, so that they share the waits.
 AT_ONCE = 100
-PATIENCE_S = 120
+TIMEOUT_S = 120
+# Building an opener loads every trusted certificate, which takes far longer than a request.
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def http(method, url, body=None):
-    request = urllib.request.Request(url, body and json.dumps(body).encode(), {"Content-Type": "application/json"}, method=method)
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=PATIENCE_S) as response:
-        return json.load(response)
+def http(method, url, body=None, agent="tarn-test"):
+    headers = {"Content-Type": "application/json", "User-Agent": agent}
+    request = urllib.request.Request(url, body and json.dumps(body).encode(), headers, method=method)
+    try:
+        with OPENER.open(request, timeout=TIMEOUT_S) as response:
+            return json.load(response)
+    except urllib.error.HTTPError as error:
+        raise RuntimeError(f"{method} {url} {body}: {error.code} {error.read().decode()}") from None
 
 
 class Engine:
@@ -120,9 +127,7 @@ class Stage:
         http("PUT", registry + "/config", {"compatibility": "NONE"})
 
     def metadata(self, play, agent="tarn-test"):
-        request = urllib.request.Request(f"{self.catalog}/v1/namespaces/tables/tables/{play.topic}", headers={"User-Agent": agent})
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=PATIENCE_S) as response:
-            return json.load(response)["metadata"]
+        return http("GET", f"{self.catalog}/v1/namespaces/tables/tables/{play.topic}", agent=agent)["metadata"]
 
     def await_tables(self, plays, backfilled):
         def is_behind(play):
@@ -130,7 +135,7 @@ class Stage:
             rows = int(metadata["snapshots"][-1]["summary"]["total-records"]) if metadata["snapshots"] else 0
             return rows < len(play.sent) or backfilled and metadata["properties"].get("tarn.backfill.pending-rows", "0") != "0"
 
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + TIMEOUT_S
         while (plays := [play for play in plays if is_behind(play)]) and time.monotonic() < deadline:
             time.sleep(0.2)
         for play in plays:
@@ -163,7 +168,7 @@ class Stage:
         while going := [p for p in plays if p.newest + 1 < len(p.history.versions)]:
             for play in going:
                 play.step(self.registry, self.producer)
-            assert self.producer.flush(PATIENCE_S) == 0
+            assert self.producer.flush(TIMEOUT_S) == 0
             # Spark is slow, so it sees each history at every other step.
             turn = lambda p, engine: engine != "Spark" or (p.history.seed // 4 + p.newest) % 2 == 0
             self.read(lambda engine: [Read(p, "live", rows=len(p.sent)) for p in going if turn(p, engine)])
