@@ -2,6 +2,7 @@ package shred
 
 import (
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"math"
 	"math/big"
@@ -93,6 +94,8 @@ func (s *Shredder) copyAsText(to *column.Vector, f *fill) {
 		switch {
 		case l.def < to.Leaf.Def:
 			s.addAbsent(to, l, f)
+		case f.isUnset(&s.vectors[p.lo], p.at[0].Value-1):
+			to.AddLevels(l.rep, l.def-1)
 		case p.room < 0:
 			to.AddLevels(l.rep, l.def-1)
 			s.noteLack(from.path, "too long as text")
@@ -211,6 +214,10 @@ func (p *cellPrinter) entry(f *field) {
 func (p *cellPrinter) scalar(v *column.Vector, value int, unquoted bool) {
 	if unquoted && v.Leaf.Kind == column.String {
 		p.write(string(v.At(value)))
+		return
+	}
+	if !unquoted && v.Leaf.Kind == column.Binary { // as _kafka_extra has bytes
+		p.write(`"` + base64.StdEncoding.EncodeToString(v.At(value)) + `"`)
 		return
 	}
 	spelled := column.AppendScalarJSON(nil, v, value)

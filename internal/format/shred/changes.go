@@ -12,8 +12,8 @@ import (
 
 // key is the same for Fills that differ only in their Plans.
 func (f Fill) key() string {
-	return fmt.Sprintf("%d %d %t %d %t %q %d %t %x %d %d %s %v %t",
-		f.Column, f.From, f.Cast, f.Factor, f.Exact, f.Symbols, f.Branch, f.Lowers, f.Default, f.DefaultOf, f.DeclaredIn, f.Text, f.Wraps, f.OrDefault)
+	return fmt.Sprintf("%d %d %t %d %t %q %d %t %x %d %d %s %v %t %q",
+		f.Column, f.From, f.Cast, f.Factor, f.Exact, f.Symbols, f.Branch, f.Lowers, f.Default, f.DefaultOf, f.DeclaredIn, f.Text, f.Wraps, f.OrDefault, f.Unset)
 }
 
 // An effect is what a Fill does to one column.

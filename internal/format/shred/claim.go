@@ -45,6 +45,8 @@ type donor struct {
 	isInteger bool
 	// absent is the reader's field, if that has a default where this one is absent and null.
 	absent *member
+	// gainsPresence says that it shows its zero when it is absent, and that the reader's field is null then.
+	gainsPresence bool
 	// defaultOf is the plan that declares it, if it is lent.
 	defaultOf int
 }
@@ -203,7 +205,7 @@ func (r *relater) isTextForOtherType(g *group, holder int) bool {
 		return false
 	}
 
-	// Nobody adds up ids, so one moves to text if it began as plain JSON, or if a double would round it.
+	// Nobody adds up ids, so one moves to text if it began as plain JSON.
 	isID := isAnyNumber(f.Kind) && isIDName(g.name)
 	if isID && g.donors[0].plan == inferredPlan {
 		return false
@@ -224,8 +226,10 @@ func (r *relater) isTextForOtherType(g *group, holder int) bool {
 			anyOther = true
 		}
 	}
+	// Many JSON Schemas call an id a number, for want of another word, so that one moves to text if a double would round it.
+	isRoundedID := isID && anyFloating && depth == 0 && newest.in.language == JSON && f.Kind == column.Double
 	// Another type of event may give the name any type, and wide decimals are always digits.
-	return !(anyOther || allDecimals || isID && anyFloating)
+	return !(anyOther || allDecimals || isRoundedID)
 }
 
 func isAnyNumber(k column.Kind) bool { return isNumber(k) || k == column.Decimal }
@@ -357,7 +361,7 @@ func (g *group) hasOnlyItsField(id int) bool {
 	isShown := map[*Field]bool{}
 	for _, s := range g.donors {
 		if !s.lent {
-			isShown[s.stored] = s.symbols == nil && s.absent == nil
+			isShown[s.stored] = s.symbols == nil && s.absent == nil && !s.gainsPresence
 		}
 	}
 	return !slices.ContainsFunc(g.natives, func(m *member) bool { return m.stored.Column == id && !isShown[m.stored] })

@@ -139,6 +139,9 @@ func (r *relater) copyInto(to *column.Node, s donor, all []donor, isHolder bool)
 		if s.absent != nil && !r.describeDefault(&f, to, s.absent) {
 			return false
 		}
+		if s.gainsPresence {
+			f.Unset = r.speller.spell(s.stored, r.layout.Plans[s.plan], nil)
+		}
 		f.Cast = !isCopy || f.Exact || f.Symbols != nil
 	}
 

@@ -41,6 +41,9 @@ type Fill struct {
 	// Wraps has the definition level of each value on the way to From that is a branch of a union on the way to
 	// Column, and so is one level deeper there. A zero only marks a Fill as one within such a branch: see unions.go.
 	Wraps []int `json:"wraps,omitempty"`
+	// Unset is the JSON of a value of From that stands for an absent field, and leaves Column null. It is the zero
+	// of a Protobuf field that had no presence, and has gained it: no encoder wrote that zero.
+	Unset string `json:"unset,omitempty"`
 	// OrDefault says that where From is null, Column gets the default below.
 	OrDefault bool `json:"or_default,omitempty"`
 
@@ -463,7 +466,9 @@ func (s *Shredder) copyCells(to, from *column.Vector, f *fill) (heldAll bool) {
 			s.addAbsent(to, l, f)
 			continue
 		}
-		if !addCast(to, l.rep, from, value, f.Fill) {
+		if f.isUnset(from, value) {
+			to.AddLevels(l.rep, l.def-1)
+		} else if !addCast(to, l.rep, from, value, f.Fill) {
 			to.AddLevels(l.rep, l.def-1)
 			heldAll = false
 		}
@@ -471,6 +476,19 @@ func (s *Shredder) copyCells(to, from *column.Vector, f *fill) (heldAll bool) {
 	}
 	s.charge(nil, len(from.Def)-start.Entry+(len(to.Bytes)-bytesBefore)/echoBytesPerEntry)
 	return heldAll
+}
+
+// isUnset reports whether a value of the leaf that f copies is its Unset.
+func (f *fill) isUnset(from *column.Vector, value int) bool {
+	if f.Unset == "" || f.from.Nested() {
+		return false
+	}
+	// No long text is spelled only to be compared.
+	if from.Leaf.HoldsBytes && from.Leaf.Kind != column.Decimal && len(from.At(value)) > len(f.Unset) {
+		return false
+	}
+	var spelled [32]byte
+	return string(column.AppendScalarJSON(spelled[:0], from, value)) == f.Unset
 }
 
 // level returns the definition level in f's column for one in the column that it copies.

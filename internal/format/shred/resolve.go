@@ -226,8 +226,8 @@ func (r *relater) read(f *member, writer *version) reading {
 func readByNumber(f *member, writer *version) reading {
 	m := writer.byNumber[f.stored.Number]
 	switch {
-	case m != nil && m.stored.Implicit && f.stored.Implicit && !bytes.Equal(m.stored.Default, f.stored.Default):
-		return reading{doubtful: []*member{m}} // no cell tells whether it was absent, and so has the other default
+	case m != nil && m.stored.Implicit && (f.stored.Implicit || m.stored.Default != nil) && !bytes.Equal(m.stored.Default, f.stored.Default):
+		return reading{doubtful: []*member{m}} // no cell tells whether it was absent, and so has the other default, or none
 	case m != nil && (m.lineage == f.lineage || m.stored.Name == f.stored.Name || writer.lent):
 		return reading{from: m}
 	case m != nil && encodingOf(m.stored) == encodingOf(f.stored):
@@ -398,7 +398,9 @@ func (r *relater) resolve(g *group, versions []*version) {
 		if reader == nil {
 			got.from = renamed[writer]
 		}
-		r.addReading(g, writer, got, reader)
+		// Once the topic has another format, no decoder reads these rows, and they keep their own nulls and zeros.
+		isSucceeded := reader != nil && readers[0].family != writer.family && r.reads(readers[0].in, writer)
+		r.addReading(g, writer, got, reader, isSucceeded)
 	}
 	r.addJSONDefault(g, readers, versions)
 	g.doubtTwoJSONNames()
@@ -492,15 +494,15 @@ func (r *relater) successorIn(later *version, readers []*member, successors map[
 	return found
 }
 
-func (r *relater) addReading(g *group, writer *version, got reading, reader *member) {
+func (r *relater) addReading(g *group, writer *version, got reading, reader *member, isSucceeded bool) {
 	g.doubtful = append(g.doubtful, got.doubtful...)
 	if got.from != nil {
 		s := donor{occurrence: got.from.occurrence, in: writer}
 		if reader != nil && reader.family == writer.family {
 			s.isInteger = isReadAsInteger(s.leaf().stored, reader.leaf().stored)
 			s.symbols = r.recodedSymbols(s.leaf(), reader.leaf(), s.isInteger)
-			if reader.stored.Implicit && !s.stored.Implicit && !s.isRepeated() && s.stored.Column != 0 {
-				s.absent = reader
+			if !isSucceeded {
+				s.followPresence(reader)
 			}
 		}
 		g.donors = append(g.donors, s)
@@ -508,6 +510,14 @@ func (r *relater) addReading(g *group, writer *version, got reading, reader *mem
 	if got.defaultOf != nil && writer.language != JSON {
 		g.defaults = append(g.defaults, lend(got.defaultOf, writer))
 	}
+}
+
+// followPresence notes what a Protobuf reader shows where s is absent, if s's own version shows something else.
+func (s *donor) followPresence(reader *member) {
+	if reader.stored.Implicit && !s.stored.Implicit && !s.isRepeated() && s.stored.Column != 0 {
+		s.absent = reader
+	}
+	s.gainsPresence = s.stored.Implicit && !reader.stored.Implicit && !reader.isRepeated() && !s.lent
 }
 
 // lend returns a field as the rows of a version have it that get its default.

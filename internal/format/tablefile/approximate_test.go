@@ -29,7 +29,8 @@ func TestAnIntegerThatALaterTypeRoundsIsInExtra(t *testing.T) {
 	newNamedTable(t, avroField("cents", `"int"`)).fold(firstVersionsLong(1<<24+1), firstVersionsLong(1<<24)).
 		register(avroField("cents", `"float"`)).backfill().wantExtras(1)
 	newNamedTable(t, protobufVersion("int64 id = 1;")).fold(string(binary.AppendUvarint([]byte{1, 0, 8}, 1<<60+1)), "\x01\x00\x08\x01").
-		register(protobufVersion("double id = 1;")).backfill().want("id", "string: 1152921504606846977 1") // no decoder rounds these
+		register(protobufVersion("double id = 1;")).backfill().want("id", "away").
+		want("id_string", "string: 1152921504606846977 1") // no decoder rounds these
 }
 
 func TestALongThatBecomesATimeIsInItsNewestUnitAndHasAnErrorIfThatChanges(t *testing.T) {

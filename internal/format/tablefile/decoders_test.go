@@ -199,6 +199,59 @@ func TestAnAbsentProtobufFieldShowsItsReadersDefault(t *testing.T) {
 		return shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto2"; message R { optional int32 n = 1 [default = ` + n + `]; }`}
 	}
 	newNamedTable(t, proto2("3"), proto2("5")).fold("\x01\x00").want("n", "away")
+	noDefault := shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto2"; message R { optional int32 n = 1; }`}
+	newNamedTable(t, proto2("3"), noDefault).fold("\x01\x00").want("n", "away")
+}
+
+// No encoder writes the zero of a field without presence, so a reader that has presence finds nothing there.
+func TestAnAbsentProtobufFieldIsNullOnceItsReaderHasPresence(t *testing.T) {
+	const enum = "enum S { NEW = 0; PAID = 1; } "
+	for _, c := range []struct{ first, second, present, want string }{
+		{"int32 n = 1;", "optional int32 n = 1;", "\x08\x04", "int: null 4 null"},
+		{"int32 n = 1;", "oneof one { int64 n = 1; }", "\x08\x04", "long: null 4 null"},
+		{"uint64 n = 1;", "optional uint64 n = 1;", "\x08\x01", "decimal(20, 0): null " + string(make([]byte, 8)) + "\x01 null"},
+		{"double n = 1;", "optional double n = 1;", "\x09" + fiveAndAHalf, "double: null 5.5 null"},
+		{"bool n = 1;", "optional bool n = 1;", "\x08\x01", "boolean: null 1 null"},
+		{"string n = 1;", "optional string n = 1;", "\x0a\x02\"\"", `string: null "" null`},
+		{"bytes n = 1;", "optional bytes n = 1;", "\x0a\x01a", "binary: null a null"},
+		{"int32 n = 1;", "optional string n = 1;", "\x08\x04", "string: null 4 null"},
+		{"int32 m = 1;", "optional int32 n = 1;", "\x08\x04", "int: null 4 null"},
+		{enum + "S n = 1;", enum + "optional S n = 1;", "\x08\x01", "string: null PAID null"},
+		{enum + "S n = 1;", "enum S { NONE = 0; SOLD = 1; } optional S n = 1;", "\x08\x01", "string: null SOLD null"},
+	} {
+		t.Run(c.second, func(t *testing.T) {
+			newNamedTable(t, protobufVersion(c.first)).fold("\x01\x00", "\x01\x00"+c.present).
+				register(protobufVersion(c.second)).want("n", "away").fold("\x02\x00").backfill().want("n", c.want)
+		})
+	}
+
+	// A zero that was sent stays, and the others return when presence is dropped again.
+	without, with := protobufVersion("int32 n = 1;"), protobufVersion("optional int32 n = 1;")
+	newNamedTable(t, without, with).fold("\x01\x00", "\x02\x00", "\x02\x00\x08\x00").want("n", "int: null null 0").
+		register(without).backfill().want("n", "int: 0 0 0")
+
+	// A row has the field, though its own schema lacks it.
+	newNamedTable(t, protobufVersion("int32 id = 2;")).fold("\x01\x00", "\x01\x00\x08\x04").
+		register(without).backfill().want("n", "int: 0 4").register(with).backfill().want("n", "int: null 4").
+		fold("\x01\x00\x08\x05").want("n", "int: null 4 5")
+}
+
+func TestAProtobufRowKeepsItsOwnNullOrZeroUnderAnotherFormat(t *testing.T) {
+	without, with, avro := protobufVersion("int32 n = 1;"), protobufVersion("optional int32 n = 1;"), avroField("n", `"int","default":5`)
+	newNamedTable(t, with, without).fold("\x01\x00").want("n", "int: 0").register(avro).backfill().want("n", "int: null")
+	newNamedTable(t, without, with).fold("\x01\x00").want("n", "int: null").register(avro).backfill().want("n", "int: 0")
+}
+
+func TestBytesInARecordThatBecomesAStringAreBase64(t *testing.T) {
+	newNamedTable(t, avroField("n", avroRecord("Blob", `{"name":"b","type":"bytes"}`))).fold("\x01\x04\xff\x00").
+		register(avroField("n", `"string"`)).backfill().want("n", `string: {"b":"/wA="}`)
+}
+
+func TestADeclaredNumberIsNoTextThoughItsNameIsThatOfAnID(t *testing.T) {
+	newNamedTable(t, protobufVersion("uint64 order_id = 1;")).fold("\x01\x00\x08\x09").
+		register(avroField("order_id", `"float"`)).backfill().want("order_id", "away").want("order_id_string", "string: 9")
+	newNamedTable(t, jsonField("user_id", `{"type":"array","items":{"type":"number"}}`)).
+		fold(`{"user_id":[9007199254740993,2.5]}`).backfill().want("user_id", "away")
 }
 
 // A running streaming read goes by the column that had the name when it began.

@@ -41,6 +41,14 @@ func TestAFieldsNameReturnsWhateverTypesItHasHad(t *testing.T) {
 			knownbug.Shows(t, verdict)
 		})
 	}
+	t.Run("plain JSON before a union", func(t *testing.T) {
+		x := newNamedTable(t).fold(`{"n":7}`).register(avroField("n", `["long","string"]`)).fold("\x01\x00\x0e")
+		var verdict error
+		if x.backfill().namedColumn("n") == 0 {
+			verdict = errors.New("no column has the name after the backfill")
+		}
+		knownbug.Shows(t, verdict)
+	})
 }
 
 func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {

@@ -14,7 +14,7 @@ func TestARowStillGainsThoughOnlySomeElementsHaveAFieldWhoseZeroHasChanged(t *te
 	x := newNamedTable(t, protobufVersion("int32 fee = 1;"+items(""))).fold("\x01\x00\x08\x01" + "\x12\x02\x08\x01" + "\x12\x04\x08\x02\x10\x07")
 	x.register(protobufVersion("int32 fee = 1;"+items("int32 tip = 2;"))).backfill().want("items", "list: 1,0,2,7")
 	x.register(protobufVersion("int32 cost = 1;" + items("optional int32 tip = 2;"))).backfill()
-	x.want("cost", "int: 1").want("items", "list: 1,2,7")
+	x.want("cost", "int: 1").want("items.element.n", "int: 1,2").want("items.element.tip", "int: 7")
 }
 
 func TestAValueWithoutAnIDIsNotMisreadOnceItsWritersVersionIsDeleted(t *testing.T) {
