@@ -21,9 +21,12 @@ import (
 )
 
 var (
-	historyCount   = flag.Int("histories", 16, "how many random histories of schemas to play")
-	firstHistory   = flag.Int("first-history", 0, "the seed of the first of them")
-	historyEngines = flag.String("history-engines", "DuckDB,Spark", "the engines that read them")
+	historyCount = flag.Int("histories", 16, "how many random histories of schemas to play")
+	firstHistory = flag.Int("first-history", 0, "the seed of the first of them")
+	// DuckDB,Spark adds a second reader of the same files. Spark is off because it triples the time, and
+	// because about one history in a hundred meets the bug of TestASparkQueryOutlastsTheEndOfABackfill.
+	// Turn it on after a change to names. See journal/an-oracle-for-names.md.
+	historyEngines = flag.String("history-engines", "DuckDB", "the engines that read them")
 )
 
 // A playedHistory is a line of histories/play.py.

@@ -3,11 +3,11 @@
 A name shows what the format's stock decoder gives, with the row's own schema as writer and the subject's newest
 as reader. Where no decoder defines that, the name is withheld, or shows the row's own value unchanged.
 
-These go beyond that rule, and pass because they lose nothing and the manual says so. Each is marked "Allowed" below:
+These go beyond that rule, and pass because no cell has a value that its row lacks. Each is marked "Allowed" below:
   - Under a reader's string or enum, an older value of another type shows as its exact text.
   - A field that has become a union keeps its plain column while every value is of that type.
   - An id that was inferred stays text under a later schema. One that a JSON number would round moves to text.
-  - A Protobuf row keeps its own symbol or zero where the reader's decoder would give digits or nothing.
+  - A Protobuf row keeps a symbol where the reader's decoder would give digits.
   - An integer of plain JSON that its inferred double would round stays an error of its row under a later schema.
 
 A path leads from a row to one column. Its steps are a field's name, LIST, MAP, or BRANCH and a branch's name.
@@ -374,11 +374,7 @@ class Judge:
             results = self.decoded(reader, path, row)
             if any(want is not UNDEFINED and matches(shown, want, path, decodes_to) for want in results):
                 return True
-            # Allowed: the row's own zero or symbol, where the reader has made a field optional or has dropped a number.
-            own = pick(self.own(reader, row), path)
-            if self.versions[reader].format == PROTOBUF and matches(shown, results[0], path, lambda got, want: same(got, want) or want is None):
-                if matches(shown, own, path, lambda got, mine: same(got, mine) or got == 0 and str(mine).endswith("_A")):
-                    return True
+            # Allowed: a symbol, where the reader has dropped its number.
             has_unknown_symbol = kind == "enum" and any(str(v).isdigit() for v in scalars(results))
             if has_unknown_symbol and matches(shown, results[0], path, lambda got, want: same(got, want) or want.isdigit()):
                 return True
