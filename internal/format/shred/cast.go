@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/big"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -99,6 +100,9 @@ func (s *Shredder) copyAsText(to *column.Vector, f *fill) {
 		case p.room < 0:
 			to.AddLevels(l.rep, l.def-1)
 			s.noteLack(from.path, "too long as text")
+		case !utf8.Valid(p.out): // the bytes of a union's branch
+			to.AddLevels(l.rep, l.def-1)
+			s.noteLack(from.path, "not UTF-8")
 		case isRecoded:
 			to.AddBytes(l.rep, []byte(symbol))
 			p.room -= len(symbol)
@@ -212,11 +216,11 @@ func (p *cellPrinter) entry(f *field) {
 }
 
 func (p *cellPrinter) scalar(v *column.Vector, value int, unquoted bool) {
-	if unquoted && v.Leaf.Kind == column.String {
+	if unquoted && (v.Leaf.Kind == column.String || v.Leaf.Kind == column.Binary) {
 		p.write(string(v.At(value)))
 		return
 	}
-	if !unquoted && v.Leaf.Kind == column.Binary { // as _kafka_extra has bytes
+	if v.Leaf.Kind == column.Binary { // as _kafka_extra has bytes
 		p.write(`"` + base64.StdEncoding.EncodeToString(v.At(value)) + `"`)
 		return
 	}

@@ -247,6 +247,11 @@ func TestBytesInARecordThatBecomesAStringAreBase64(t *testing.T) {
 		register(avroField("n", `"string"`)).backfill().want("n", `string: {"b":"/wA="}`)
 }
 
+func TestBytesInAUnionThatBecomesAStringAreTheirText(t *testing.T) {
+	newNamedTable(t, avroField("n", `["bytes","long"]`)).fold("\x01\x00\x04ab", "\x01\x02\x0e", "\x01\x00\x02\xff").
+		register(avroField("n", `"string"`)).backfill().want("n", "string: ab 7 null!")
+}
+
 func TestADeclaredNumberIsNoTextThoughItsNameIsThatOfAnID(t *testing.T) {
 	newNamedTable(t, protobufVersion("uint64 order_id = 1;")).fold("\x01\x00\x08\x09").
 		register(avroField("order_id", `"float"`)).backfill().want("order_id", "away").want("order_id_string", "string: 9")

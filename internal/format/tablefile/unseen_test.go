@@ -41,13 +41,19 @@ func TestAFieldsNameReturnsWhateverTypesItHasHad(t *testing.T) {
 			knownbug.Shows(t, verdict)
 		})
 	}
-	t.Run("plain JSON before a union", func(t *testing.T) {
-		x := newNamedTable(t).fold(`{"n":7}`).register(avroField("n", `["long","string"]`)).fold("\x01\x00\x0e")
+	staysAway := func(t *testing.T, x *namedTable) {
 		var verdict error
 		if x.backfill().namedColumn("n") == 0 {
 			verdict = errors.New("no column has the name after the backfill")
 		}
 		knownbug.Shows(t, verdict)
+	}
+	t.Run("plain JSON before a union", func(t *testing.T) {
+		staysAway(t, newNamedTable(t).fold(`{"n":7}`).register(avroField("n", `["long","string"]`)).fold("\x01\x00\x0e"))
+	})
+	t.Run("a JSON map before an object", func(t *testing.T) {
+		x := newNamedTable(t, jsonField("n", `{"type":"object","additionalProperties":{"type":"integer"}}`)).fold(`{"n":{"a":1}}`)
+		staysAway(t, x.register(jsonField("n", `{"type":"object","properties":{"a":{"type":"integer"}}}`)).fold(`{"n":{"a":2}}`))
 	})
 }
 
@@ -63,4 +69,15 @@ func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
 	newNamedTable(t).fold(`{"n":1.5}`).fold(large).backfill().want("n", "double: 1.5 null!")
 	newNamedTable(t).fold(`{"n":1.5}`).register(avroField("n", `"long"`)).fold("\x01\x06", "\x01\x82\x80\x80\x80\x80\x80\x80\x80\x20").
 		backfill().want("n", "away").want("n_string", "string: 1.5 3 1152921504606846977")
+}
+
+func TestAnAvroFieldThatIsRenamedToAnothersFormerNameLosesItsOwn(t *testing.T) {
+	first := avroVersion(`{"name":"price","type":"int"},{"name":"total","type":"int"}`)
+	second := avroVersion(`{"name":"net","type":"int","aliases":["price"]},{"name":"price","type":"int","aliases":["total"]}`)
+	x := newNamedTable(t, first).fold("\x01\x02\x04").register(second).fold("\x02\x06\x08").backfill()
+	var verdict error
+	if x.namedColumn("total") != 0 {
+		verdict = errors.New("the old name is still shown")
+	}
+	knownbug.Shows(t, verdict)
 }
