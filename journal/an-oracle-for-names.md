@@ -9,7 +9,7 @@
 | **Decode each leaf with a reader that is cut down to it, in Python, and compare with what engines read from a real cluster** | Chosen. fastavro, protobuf and `json` touch the bytes, and nothing of Tarn does |
 
 `test/interop/histories` makes three to five versions from a seed, each with up to three changes, and events of the newest version and of lagging producers. A hundred histories take their steps together, since each step waits for a fold.
-DuckDB reads `live` and `tables` after each step, and Spark `live` after every other. At the end both read every snapshot that they are offered, and a consumer and the table's files must give the bytes that were sent.
+With both engines, DuckDB reads `live` and `tables` after each step, and Spark `live` after every other. At the end both read every snapshot that they are offered, and a consumer and the table's files must give the bytes that were sent.
 
 **What the rule left open,** and how the judge settles it:
 
@@ -25,8 +25,25 @@ DuckDB reads `live` and `tables` after each step, and Spark `live` after every o
 The finds fell from 95 to 5, partly through fixes and partly through the cases above. They included a null default that lost to an older one, text under a numeric reader, a Protobuf field that
 dropped `optional` and stayed null, and a null record that became a struct when its field became a union. No event's bytes ever differed.
 
+**New seeds, after the rewrite.** On two busy cores, 1000 to 1199 were played with both engines and 1200 to 1299 with DuckDB. Ten of those 300 histories had a find, so the goal of 500 that agree is not met. No event's bytes differed.
+
+| Seed | Find | Outcome |
+|---|---|---|
+| 1069 | Under a later Avro schema, an absent Protobuf field showed the zero of a reader that no longer reads it | Fixed |
+| 1096, 1116 | Bytes were hex in the text of a record or a union | Fixed |
+| 1205, 1238 | A declared number became text because its name is an id's | Fixed: withheld, but for one JSON `number` |
+| 1140 | An Avro alias that is also a name is ignored. The judge lets each decoder's answer pass there, and saw only the old name | Open, and wrong |
+| 1102, 1103, 1211 | A name stays away: a JSON map that becomes an object, and plain JSON before a union | Open |
+| 1021 | Spark refuses a query when a backfill ends between its analysis and its run | Open. It comes at random, so the short form reads with DuckDB alone |
+
+The generator also gave two fields one alias. The registry refuses that, as the specification does, so it is no longer generated.
+
+**The five cases that pass.** One was a wrong answer: a Protobuf field that gained `optional` kept its zeros, so the same bytes gave 0 in an old row and null in a new one, and `count` and `avg` differed from a consumer's.
+A copy now leaves that value out (`Fill.Unset`), and the judge no longer allows it. Withholding was the alternative, and would have cost a name for an everyday change.
+The others give no cell a value that its row lacks. But an id in text sorts as text, and a large integer of plain JSON is left out of a sum, with its row's error and a warning, even after an Avro schema has declared it a long.
+
 ```sh
-go test ./test/interop -timeout 40m -run RandomHistories -v -histories 500 -first-history 1000
+go test ./test/interop -timeout 40m -run RandomHistories -v -histories 500 -first-history 1000 -history-engines DuckDB,Spark
 ```
 
 **Not generated.** Logical types and units, `oneof`, references, several record types in one topic, deleted versions, and upgrades from an earlier release.
