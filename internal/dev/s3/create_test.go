@@ -21,7 +21,7 @@ func TestAConditionalPutIsJudgedWhenItEnds(t *testing.T) {
 		go func() { replies <- send(request) }()
 		_, _ = io.WriteString(upload, "la")
 		eventually(t, "the upload has begun", func() bool {
-			drafts, _ := filepath.Glob(filepath.Join(filepath.Dir(store.Nodes[0].Path(key)), "=*"))
+			drafts, _ := filepath.Glob(filepath.Join(filepath.Dir(store.Nodes[0].Path(key)), "=[0-9]*")) // and not the tally of PUTs
 			return len(drafts) > 0
 		})
 		meanwhile()
