@@ -51,6 +51,13 @@ func (c *Cluster) Install(nodes ...string) {
 	}
 }
 
+// StartUpgraded is StartAgain with `tarn upgrade` before the brokers and compactors start.
+func (c *Cluster) StartUpgraded() {
+	c.t.Helper()
+	c.cfg.Migrate = true
+	c.StartAgain()
+}
+
 // Uninstall undoes Install.
 func (c *Cluster) Uninstall(node string) { c.earlier.replaced.Delete(node) }
 

@@ -189,13 +189,8 @@ func TestAClusterMovesFromStockEtcdWithNothingLost(t *testing.T) {
 
 	c.KillAll()
 	c.UseCatalog(moved.clients)
-	c.Resize(0, 0)
-	c.StartAgain()
-	c.Run("upgrade")
-	c.KillAll()
 	c.Install("broker-0", "broker-1", "compactor-0")
-	c.Resize(2, 1)
-	c.StartAgain()
+	c.StartUpgraded()
 	harness.Must(t, feed.Send(500))
 	stop()
 

@@ -10,7 +10,7 @@ import (
 
 // migrate is `tarn upgrade` for the cluster's own folder, if that needs it. No broker or compactor runs yet.
 func (c *Cluster) migrate(ctx context.Context) error {
-	if !c.cfg.Migrate || len(c.cfg.Outside.Catalog) > 0 {
+	if !c.cfg.Migrate {
 		return nil
 	}
 	cat, err := c.info.DialCatalog()
