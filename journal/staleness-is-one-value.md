@@ -47,3 +47,13 @@ Rewinds of 60 partitions, each with a pause of 7 s, beside a monitor of lag:
 | Before | 3 of 12 |
 | The connection stays | 1 of 12 |
 | And the run finishes at a slow broker | 0 of 36 |
+
+**Two more causes** showed on a starved machine, where the pause often met a rewind's first commit. KafkaJS has a fetcher for each broker, and only one of them seeks.
+Another's ListOffsets fails in the pause, and it joins the group again. The seeking one goes on with the old generation.
+
+| With a load of 280 to 540 on 24 cores | Resolved half done |
+|---|---|
+| As above | 5 of 14 |
+| The only member's run outlasts its own rejoin | 1 of 24: the join closed the connection |
+| And a join in mid-run closes nothing | 1 of 30, on four cores: the coordinator had reloaded the group, and forgotten the run |
+| **The run is known from the connection alone, and the generation is the one before** | 0 of 29, on four cores. In one of them KafkaJS threw an error before its first seek |

@@ -174,6 +174,9 @@ func (g *group) admitCommit(now time.Time, commit *Commit) error {
 	if err := g.checkAge(commit); err != nil {
 		return err
 	}
+	if g.continuesSeeks(commit) {
+		return nil
+	}
 	return g.mayCommit(now, commit.Caller, commit.Offsets)
 }
 

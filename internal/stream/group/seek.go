@@ -73,6 +73,15 @@ func (g *group) noteSeek(now time.Time, commit *Commit, p groupstore.Partition, 
 	return true
 }
 
+// continuesSeeks reports whether a commit is the next seek of a group's only member, which has just joined again.
+// Its other fetchers do that after any error, while the one that seeks goes on in the old generation.
+// Nobody else has any partition, so the commit does what it would have done just before the join.
+func (g *group) continuesSeeks(commit *Commit) bool {
+	rejoined := commit.Caller
+	rejoined.Generation++
+	return commit.MustGoAlone() && g.Roster.Len() == 1 && g.Roster.Has(rejoined)
+}
+
 // expireSeeks ends a run whose client has gone silent, or that an earlier coordinator has left behind.
 func (g *group) expireSeeks(now time.Time) {
 	run := &g.seeks

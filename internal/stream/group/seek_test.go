@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -246,4 +248,34 @@ func TestTheNextSeekOfARunOutlastsAStallOfTheCatalog(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARunOfSeeksOutlastsItsOnlyMembersRejoin(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.record()
+		b := w.start(sighted)
+		seek := seekOfKafkaJS
+		seek.Caller, seek.Connection = w.form(b, "g", 1)[0], b.connect()
+		send := func(commit Commit, partition int32) error {
+			commit.Offsets, commit.Arrived = offsetIn(partition, 9), time.Now()
+			_, err := b.carryOut(w.Context(), "g", commit)
+			return err
+		}
+		w.expectOutcome(send(seek, 0), nil)
+
+		w.expectOutcome(b.Renew(w.Context(), "g"), nil)
+		joined := b.Join(w.Context(), "g", joinAs(seek.MemberID))
+		if joined.Generation == seek.Generation {
+			t.Fatal("the generation has not changed")
+		}
+		w.expectOutcome(send(seek, 1), nil)
+
+		// The old generation is good for nothing else.
+		ordinary := seek
+		ordinary.Positioning = false
+		w.expectOutcome(send(ordinary, 2), kerr.IllegalGeneration)
+		older := seek
+		older.Generation--
+		w.expectOutcome(send(older, 2), kerr.IllegalGeneration)
+	})
 }
