@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // An upFolder is a place where a test runs `tarn up` as a user would.
@@ -134,6 +135,7 @@ func TestStatusWaitsForAClusterThatHasNotBegunToStart(t *testing.T) {
 }
 
 func TestNodesDieWithUpAndResumeFromItsFolder(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newUpFolder(t)
 	cmd, info := f.start("--brokers", "1", "--compactors", "0", "--catalogs", "3", "--stores", "2")

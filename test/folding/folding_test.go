@@ -160,6 +160,7 @@ func objects(t *testing.T, store objstore.Store, prefix, part string) (names []s
 }
 
 func TestCompactorPausedAcrossASweepCannotCommitWhatWasSwept(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for at, swept := range map[*stage]string{&proposing: "/data/", &committing: "/metadata/"} {
 		t.Run(at.name, func(t *testing.T) {

@@ -15,9 +15,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestGroupOutlivesItsCoordinatorsWithoutARebalance(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, kind := range []string{"cooperative", "incremental"} {
 		t.Run(kind, func(t *testing.T) {

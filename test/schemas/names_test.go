@@ -148,6 +148,7 @@ func (s *scene) beginChanges() (topics []string) {
 }
 
 func TestAFieldThatChangesGivesTheRightAnswerOrAnErrorThatSaysWhy(t *testing.T) {
+	tier.Slow(t)
 	harness.NeedSQL(t)
 	t.Parallel()
 	s := start(t, harness.Options{Compactors: 1, StoreProfile: "none", Grace: 5 * time.Second})
@@ -261,6 +262,7 @@ func TestAnUpgradedTableThatNoCompactorHasCommittedIsRightOrFails(t *testing.T) 
 
 // With the later version's columns, the long list would have 200 million nulls. So its file is never merged or backfilled.
 func TestDeletedRowsLeaveAFileThatIsTooCostlyToBackfill(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	s := start(t, harness.Options{Compactors: 1, StoreProfile: "none", Grace: 5 * time.Second})
 	s.CreateTopic("long", 1)

@@ -76,6 +76,7 @@ func TestFranzGoManagesSubjects(t *testing.T) {
 }
 
 func TestWhatOneBrokerConfirmsEveryBrokerHasThroughCrashes(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const brokers, each = 3, 20
 	s := start(t, harness.Options{Brokers: brokers, Catalogs: 3})

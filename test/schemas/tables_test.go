@@ -193,6 +193,7 @@ func TestASchemaMayArriveAfterTheFirstEvents(t *testing.T) {
 }
 
 func TestABadValueKeepsItsRowAndItsBytesAndIsCounted(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	s := start(t, harness.Options{Compactors: 1, Grace: 5 * time.Second})
 	total, unfit := 0, map[string][]string{}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A line is a connection that sends exactly what a test tells it to.
@@ -98,6 +99,7 @@ func (l line) wantClosed(t *testing.T, who string, req kmsg.Request) {
 }
 
 func TestEveryKafkaAPIRefusesStrangersAndUsersWithoutRights(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1, StoreProfile: "none"})
 	ctx, broker, admin := t.Context(), c.Info().Kafka[0], kadm.NewClient(c.Client())

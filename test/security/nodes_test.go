@@ -26,6 +26,7 @@ import (
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func secretFile(c *harness.Cluster, name string) string {
@@ -250,6 +251,7 @@ func TestDeletedAdminStaysDeletedUntilRescued(t *testing.T) {
 }
 
 func TestOpenClusterCanBeSecuredWithItsData(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	harness.Admit(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Patience)

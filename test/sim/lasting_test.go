@@ -24,6 +24,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func (w *world) kafkaClient(options ...kgo.Opt) *kgo.Client {
@@ -275,6 +276,7 @@ func consumeInAPreparedWorld(t *testing.T, prepare func(*testing.T, *world), gap
 
 // One run's slowest hundredth is a single burst of sixty events, too few to tell the p99 from chance.
 func TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond(t *testing.T) {
+	tier.Slow(t)
 	const runs, all = 4, 0
 	var waits, commits []time.Duration
 	for range runs {

@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/table/query"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // warnings returns what a statement is warned of.
@@ -33,6 +34,7 @@ func (s session) backfillWarnings(statement string) []string {
 
 // An app ships each field before its schema.
 func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 1, StoreProfile: "none", Grace: 5 * time.Second})
 	c.CreateTopic("drift", 1, "table.columns=schema")

@@ -12,9 +12,11 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestTheDemoGivesItsTourAndRunsUntilInterrupted(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	harness.NeedSQL(t)
 	harness.Admit(t)

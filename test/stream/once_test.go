@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestRetryOnAnotherBrokerKeepsItsOffset(t *testing.T) {
@@ -59,6 +60,7 @@ func TestAProducerThatThePartitionDoesNotKnowCarriesOnThroughEitherBroker(t *tes
 }
 
 func TestEightBrokersWriteTheSamePartitionsDenselyAndInOrder(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const brokers, producers, partitions, rounds = 8, 32, 30, 24
 	c := harness.Start(t, harness.Options{Brokers: brokers, Flags: map[up.Role][]string{up.Broker: {"--checkpoint-entries=40"}}})

@@ -55,6 +55,7 @@ func wantStream(t *testing.T, c *harness.Cluster, feed *harness.Feed, topic stri
 }
 
 func TestClientsLeaveABrokerThatAloneLacksTheStore(t *testing.T) {
+	tier.Slow(t)
 	leaveBroker0While(t, func(_ http.ResponseWriter, r *http.Request) bool {
 		_, _ = io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()

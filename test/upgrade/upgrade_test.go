@@ -25,12 +25,14 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // releases have test data, and these format levels.
 var releases = map[string]level.Level{"0abc5be": 1, "ea5e78b": 2, "d8df9b6": 3, "ed0a052": 3, "8a7b0f7": 4, "1a001b9": 5}
 
 func TestAnEarlierReleasesFolderIsMigratedServedFoldedMergedAndRestored(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for release, recorded := range releases {
 		t.Run(release, func(t *testing.T) {
@@ -53,6 +55,7 @@ func TestAnEarlierReleasesFolderIsMigratedServedFoldedMergedAndRestored(t *testi
 
 // Level 1 had unfolded events only in the catalog and in backups. No node runs here that could store an image.
 func TestOnceAnUpgradeHasReturnedAnAcknowledgedEventOutlivesTheCatalog(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{NoBrokers: true, Secure: true, StoreProfile: "none", Unmigrated: true, Prepare: func(dir string) error {
 		return unpack(archiveOf("0abc5be"), dir)
@@ -72,6 +75,7 @@ func TestOnceAnUpgradeHasReturnedAnAcknowledgedEventOutlivesTheCatalog(t *testin
 
 // The kills follow the command's own log, so that each comes one step later than the one before.
 func TestAnUpgradeThatIsKilledAgainAndAgainLosesNothing(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, release := range []string{"0abc5be", "ed0a052"} {
 		t.Run(release, func(t *testing.T) {
@@ -111,6 +115,7 @@ func killUpgradeAt(t *testing.T, c *harness.Cluster, text string) {
 }
 
 func TestAnEarlierReleasesBackupsAreRestoredAtTheNewestLevel(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for release, recorded := range releases {
 		t.Run(release, func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A story is one topic whose random schema changes in ways that the registry would take.
@@ -482,6 +483,7 @@ func (s *story) checkCell(c cell, planted map[int][]string, fail func(string, ..
 }
 
 func TestColumnsKeepTheirMeaningThroughCompatibleChanges(t *testing.T) {
+	tier.Slow(t)
 	for _, language := range []shred.Type{shred.JSON, shred.Avro, shred.Protobuf} {
 		for seed := range uint64(40) {
 			t.Run(fmt.Sprint(language, "/", seed), func(t *testing.T) { tell(t, seed, language, false) })

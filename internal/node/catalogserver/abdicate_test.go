@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A narrowPath stands before each member's peer port. Nothing large passes from the sick member.
@@ -56,6 +58,7 @@ func (n *narrowPath) pass(to, from net.Conn, isFrom func(sick *process, first []
 }
 
 func TestALeaderThatLosesLargePacketsGivesUpTheLead(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c, path := newCluster(t, 3), new(narrowPath)
 	for _, p := range c.members {

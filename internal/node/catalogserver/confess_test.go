@@ -9,6 +9,7 @@ import (
 
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func (c *cluster) wantSealed() {
@@ -20,6 +21,7 @@ func (c *cluster) wantSealed() {
 
 // The test takes the steps of b's process, and goes no further than the install.
 func TestAnOverriddenMemberThatDiesAsItInstallsItsCopyComesBackSealed(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.put("x", nil)
@@ -54,6 +56,7 @@ func TestAnOverriddenMemberThatDiesAsItInstallsItsCopyComesBackSealed(t *testing
 }
 
 func TestAFullCatalogIsSealedByAnOverride(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	for _, p := range c.members {
@@ -76,6 +79,7 @@ func TestAFullCatalogIsSealedByAnOverride(t *testing.T) {
 }
 
 func TestASealThatAPowerCutHasTornIsWrittenAgain(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 1)
 	lone := c.members[0]

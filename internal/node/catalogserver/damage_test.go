@@ -175,6 +175,7 @@ func TestALeaderNeverAnswersFromADamagedRecord(t *testing.T) {
 
 // Without a guard the leader alone applies this write, and acknowledges it.
 func TestALeaderAcknowledgesNoWriteThatOnlyItsDamageAllows(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	rev := c.putPrecious()

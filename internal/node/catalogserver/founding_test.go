@@ -4,9 +4,12 @@ import (
 	"os"
 	"regexp"
 	"testing"
+
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestMembersThatFirstStartSecondsApartAreNoCauseForAWarning(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.start(c.members[:2]...)

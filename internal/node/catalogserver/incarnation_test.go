@@ -7,9 +7,11 @@ import (
 
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestDisksThatArePutBackNeverShowAnIncarnationTwice(t *testing.T) {
+	tier.Slow(t)
 	for _, n := range []int{1, 3} {
 		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
 			t.Parallel()
@@ -49,6 +51,7 @@ func TestDisksThatArePutBackNeverShowAnIncarnationTwice(t *testing.T) {
 
 // Otherwise every node would wait for a listing of the bucket, for each member.
 func TestRestartingMembersOneByOneKeepsTheIncarnation(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	before := c.get(tarn.IncarnationKey).Value

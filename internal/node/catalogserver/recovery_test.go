@@ -76,6 +76,7 @@ func (l lag) wantWaitingForA(waiting ...*process) {
 
 // This shows that the scenario has teeth. Stock etcd restarts in just this way, which is why nodes refuse it.
 func TestWithoutRecoveryAnOldDiskLosesAnAcknowledgedWrite(t *testing.T) {
+	tier.Slow(t)
 	l := newLag(t)
 	l.putBack()
 	l.b.Unguarded = true
@@ -123,6 +124,7 @@ func TestAWriteSurvivesWhenOneOfItsTwoDisksIsLost(t *testing.T) {
 }
 
 func TestAnOperatorCanGiveUpOnAMissingMember(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	l := newLag(t)
 	l.b.wipe()
@@ -148,6 +150,7 @@ func TestAnOperatorCanGiveUpOnAMissingMember(t *testing.T) {
 }
 
 func TestADestroyedMemberIsReplacedWhileTheOthersServe(t *testing.T) {
+	tier.Slow(t)
 	for _, n := range []int{3, 5} {
 		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
 			t.Parallel()
@@ -172,6 +175,7 @@ func TestADestroyedMemberIsReplacedWhileTheOthersServe(t *testing.T) {
 }
 
 func TestTwoWipedMembersDoNotFoundANewCatalog(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	rev := c.put("x", nil)
@@ -195,6 +199,7 @@ func TestTwoWipedMembersDoNotFoundANewCatalog(t *testing.T) {
 }
 
 func TestTheDiskOfAnotherCatalogIsNeitherUsedNorOverwritten(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.kill(c.members...)

@@ -140,6 +140,7 @@ func startSettled(t *testing.T) (*cluster, *process) {
 
 // A flipped bit can say that the last entries were applied.
 func TestADatabaseWhosePositionHasRisenSkipsNoWrite(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, hasBookmark := range []bool{true, false} {
 		c, p := startSettled(t)

@@ -10,10 +10,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // The database is closed after the port, and a call that read it then would crash the process.
 func TestThePortIsNotClosedUntilItsCallsHaveEnded(t *testing.T) {
+	tier.Slow(t)
 	c := &cluster{TB: t}
 	member := &process{Config: Config{Name: "a", Dir: t.TempDir(), Listen: freeAddress(), Members: map[string]string{"a": freeAddress()}}}
 	s := must(startServer(must(New(member.Config)).cfg, "test", slog.New(slog.DiscardHandler)))

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestAnAddressOfAnotherCatalogIsLeftAlone(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c, other := startCluster(t, 3), startCluster(t, 1)
 	stranger := other.members[0]

@@ -11,6 +11,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func serveLiveBytes(w http.ResponseWriter, _ *http.Request) {
@@ -76,6 +78,7 @@ func TestALeaderThatSendsItsDatabaseHoldsMoreEntriesButNotAll(t *testing.T) {
 }
 
 func TestAMemberThatStartsDoesNotReadEveryLargeEntry(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const valueBytes, writes = 16 << 10, 300
 	c := newCluster(t, 1)

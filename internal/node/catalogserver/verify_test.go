@@ -44,6 +44,7 @@ func smallDisk(t *testing.T) disk {
 // A flip may go unnoticed only where it changes no record, no position and no
 // member, and then etcd must be able to open the file.
 func TestNoFlippedBitChangesADatabaseUnnoticed(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	d := smallDisk(t)
 	// Compare with a copy, in which both meta pages name the same tree. Otherwise a

@@ -125,6 +125,7 @@ func (g *siege) expect(metric, want string) {
 }
 
 func TestACostlyTableHoldsUpNoOtherAndComesBack(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		g := newSiege(s, nulls(32<<10, 1_500_000))
 		s.send(g.culprit)
@@ -150,6 +151,7 @@ func TestACostlyTableHoldsUpNoOtherAndComesBack(t *testing.T) {
 
 // Every commit compares the set of topics, and a round drops out when one of its topics is deleted.
 func TestChangingTopicsWithoutRestMakesNoTableLate(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		g := newSiege(s, nulls(0, 0))
 		g.begin(0)

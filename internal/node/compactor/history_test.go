@@ -7,6 +7,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // history returns a table's snapshots, oldest first.
@@ -43,6 +44,7 @@ func TestTimeTravelGivesRowsThatHaveExpiredSince(t *testing.T) {
 
 // Spark's place in a table is the last append that it has seen, and must not expire.
 func TestAStreamThatHasReadEverythingKeepsItsPlaceInAQuietTable(t *testing.T) {
+	tier.Slow(t)
 	for name, config := range map[string]topic.Config{"merged": nil, "expired": {topic.RetentionMs: "600000"}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 1, func(s *scene) {

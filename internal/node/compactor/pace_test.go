@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // checkpoint writes one for a lane as if nothing were folded, so it spills entries.
@@ -22,6 +23,7 @@ func (s *scene) checkpoint(id lane.ID) *lane.Checkpoint {
 
 // A checkpoint every second is what a flush of 5 ms gives.
 func TestLongLagIsCutShortBeforeBrokersWouldRefuseTheTopic(t *testing.T) {
+	tier.Slow(t)
 	const maxBacklog = 240 // a broker's default
 	play(t, 1, func(s *scene) {
 		slow := s.create("slow", 3, topic.Config{topic.TableLagMs: "900000"})

@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/gc"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func (s *scene) storedBytes() (bytes int64) {
@@ -35,6 +36,7 @@ func (s *scene) fillUp(nodes ...*node) {
 }
 
 func TestAStoreAtItsQuotaIsFreedByWhatWasAlreadyJudged(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		s.grace = 2 * time.Minute
 		// Large enough that a table outweighs the compactors' own probes and backups.

@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // deleteQueue returns a broker's way to DeleteRecords, on a store as slow as the compactors'.
@@ -24,6 +25,7 @@ func (s *scene) deleteQueue() *expire.Queue {
 // Each consumer deletes from its partition as often as it can. Half of the partitions have
 // none, so with a short retention the commits raise starts as well.
 func TestATopicThatIsUsedAsAQueueKeepsItsLag(t *testing.T) {
+	tier.Slow(t)
 	const (
 		consumers = 16
 		patience  = 8 * time.Second // of a broker, with one request

@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/merge"
 	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestARepairedFileGetsBackTheCellsThatALaterSchemaDropped(t *testing.T) {
@@ -118,6 +119,7 @@ func TestARebuiltIndexNeitherTakesNorGivesAColumnsName(t *testing.T) {
 }
 
 func TestATableGoesOnAfterItsIndexAndItsSnapshotAreLostTogether(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		wide, root := s.wideWithAHead()
 		s.must(s.store.Delete(s.t.Context(), root.Head(), root.Iceberg.List))
@@ -126,6 +128,7 @@ func TestATableGoesOnAfterItsIndexAndItsSnapshotAreLostTogether(t *testing.T) {
 }
 
 func TestNoIndexIsRebuiltWithoutOneOfItsFiles(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		wide, root := s.wideWithAHead()
 		s.check()

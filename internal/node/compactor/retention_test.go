@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // The audit fails any of these runs in which something expires early.
@@ -71,6 +72,7 @@ func (s *scene) wideFile(config topic.Config) (*topic.Topic, *node) {
 }
 
 func TestExpiryIsWithinItsBound(t *testing.T) {
+	tier.Slow(t)
 	const retention = 280 * time.Second // so that files do not come due in step with the tidying
 	play(t, 1, func(s *scene) {
 		orders := s.create("orders", 1, nil)
@@ -101,6 +103,7 @@ func TestExpiryIsWithinItsBoundWhileNoCompactorRuns(t *testing.T) {
 }
 
 func TestExpiryIsWithinItsBoundAfterTheCompactorsWereAway(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		orders, _ := s.wideFile(topic.Config{topic.RetentionMs: "240000"})
 		s.must(s.trickle(6*time.Minute, orders, 4*time.Minute, inStream))

@@ -152,6 +152,7 @@ func (s *scene) startInference(topics ...*topic.Topic) {
 }
 
 func TestRowsWithoutColumnsCatchUpWhileCompactorsFail(t *testing.T) {
+	tier.Slow(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -281,6 +282,7 @@ func TestALayoutThatKeepsGrowingGetsEverFewerRewrites(t *testing.T) {
 }
 
 func TestBackfillKeepsToItsRateAndNeverHoldsUpAFold(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		s.valueOf = wideValue
 		old, busy := s.create("old", 1, topic.Config{topic.TableColumns: topic.ColumnsSchema}), s.create("busy", 1, nil)
@@ -397,6 +399,7 @@ func (s *scene) trimmed(within time.Duration, t *topic.Topic, starts map[int32]r
 }
 
 func TestDeletedRecordsLeaveTheTableAndTheStoreWhileCompactorsFail(t *testing.T) {
+	tier.Slow(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			play(t, seed, func(s *scene) {

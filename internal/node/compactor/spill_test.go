@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // checkpointOf writes one for a topic's lane, as a broker would.
@@ -24,6 +25,7 @@ func (s *scene) checkpointOf(t *topic.Topic) *lane.Checkpoint {
 }
 
 func TestALostSpillIsWrittenAgainWithoutAnOperator(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		ctx := s.t.Context()
 		s.grace = 5 * time.Second

@@ -59,6 +59,7 @@ func TestQuietTableEndsWithOneFileForEachBandAndHour(t *testing.T) {
 
 // The audit fails any run in which something expires early.
 func TestRetentionMovesTheStreamFirstAndThenEmptiesTheTable(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		s.grace = 10 * time.Second
 		orders := s.create("orders", 400, topic.Config{topic.RetentionMs: "60000", topic.TableRetentionMs: "300000"})

@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // slowToList is a store whose listings take a given time.
@@ -187,6 +188,7 @@ func (s *scene) commitAll(nodes []*cluster.Cluster) time.Duration {
 }
 
 func TestOneCheckOfTheBucketServesAllNodes(t *testing.T) {
+	tier.Slow(t)
 	for _, bundled := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			const listing = 800 * time.Millisecond

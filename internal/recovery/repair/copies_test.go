@@ -9,6 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // checkpointBusily trims the band as a busy sequencer does: folded entries leave before any image has them.
@@ -46,6 +47,7 @@ func (s *scene) expectNoLoss(after string) {
 }
 
 func TestNoOneObjectOfABusyClusterTakesAnEventWithIt(t *testing.T) {
+	tier.Slow(t)
 	for nth, objects := 0, 1; nth < objects; nth++ {
 		synctest.Test(t, func(t *testing.T) {
 			s := newScene(t)

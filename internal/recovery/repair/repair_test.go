@@ -319,6 +319,7 @@ func (s *scene) expectLost(report *repair.Report, want offsetSet) {
 }
 
 func TestAllThatCanBeDerivedIsMendedAndTheRestIsNamedAndWaitsToBeAccepted(t *testing.T) {
+	tier.Slow(t)
 	eachHarm(t, func(t *testing.T, h harm) {
 		play(t, h, func(s *scene, lost offsetSet) {
 			if s.check().Violations == 0 {

@@ -23,6 +23,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
 	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // These are the keys of /tarn-eu, /tarn/staging/ and a stranger, as /tarn and /tarn/ see them.
@@ -287,6 +288,7 @@ func TestLanesWithoutEventsTakeNoRoomFromTheProducersOfOthersInABackup(t *testin
 }
 
 func TestABackupHasTheProducersOfAnyNumberOfQuietLanes(t *testing.T) {
+	tier.Slow(t)
 	if err := retryInQuietLanes(t, 250, 1, 15000, 0); err != nil {
 		t.Error(err)
 	}

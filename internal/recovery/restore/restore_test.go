@@ -22,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func must[T any](v T, err error) T {
@@ -243,6 +244,7 @@ func TestOnlyTheAccountsTokenAcceptsIt(t *testing.T) {
 }
 
 func TestTwoThousandTablesCostOneObjectAndAreRestored(t *testing.T) {
+	tier.Slow(t)
 	w := newWorld(t)
 	var topics []*topic.Topic
 	for i := range 2000 {

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 var allWrite = layout{writerEvery: 1, tellsBusy: true}
@@ -30,6 +32,7 @@ func (f *fleet) requests(t *testing.T) map[requestKind]float64 {
 
 // Every node's delays swing all the time, so that each has reason to suspect itself, and none says that it is full.
 func TestHealthChecksOf240OverloadedNodesStayAFewPercentOfTheirWork(t *testing.T) {
+	tier.Slow(t)
 	withLayout(t, 240, allWrite, func(t *testing.T, f *fleet) {
 		for _, delay := range []time.Duration{300 * ms, 0, 900 * ms, 200 * ms, 2 * time.Second, 500 * ms} {
 			for i := range f.nodes {

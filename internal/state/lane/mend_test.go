@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // mend installs a Mend of the lane as it is now, unless edit returns false.
@@ -31,6 +32,7 @@ func (r *rig) mend(edit func(*Mend, *Checkpoint) bool, meanwhile ...func(*Mend))
 // remember, a batch gets Kafka's answer or is held. It is never stored twice, and
 // never taken for one that was stored.
 func TestLostProducersAreDerivedOrHeldAndNeverMisjudged(t *testing.T) {
+	tier.Slow(t)
 	var derived, held, answeredAfterLoss int
 	property := func(t *rapid.T) {
 		r, m := newRig(), &model{history: map[[2]int64][]modelBatch{}}

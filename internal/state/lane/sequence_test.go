@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 type failer interface{ Fatalf(string, ...any) }
@@ -223,6 +224,7 @@ func (m *model) draw(t *rapid.T, slot Slot) Batch {
 }
 
 func TestAnyBrokersGiveKafkasAnswersAcrossCheckpointsAndIdleness(t *testing.T) {
+	tier.Slow(t)
 	recalls := 0
 	rapid.Check(t, func(t *rapid.T) {
 		r, m := newRig(), &model{history: map[[2]int64][]modelBatch{}}

@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func registryWithOrders() *Registry {
@@ -162,6 +163,7 @@ func TestASchemaGetsItsColumnsThoughThereIsNoRoomForItsDefaults(t *testing.T) {
 
 // Each of 60 fields has been renamed once. Later versions change nothing but a comment.
 func TestRenamedFieldsStayInBothColumnsThroughManyVersions(t *testing.T) {
+	tier.Slow(t)
 	const fields, versions = 60, 80
 	r := registryWithOrders()
 	layout := shred.Layout{Extra: true}

@@ -23,6 +23,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const grace = 10 * time.Second
@@ -145,6 +146,7 @@ func objects(files []iceberg.DataFile) (names []string) {
 }
 
 func TestEverySnapshotHasItsFilesAndTheCensusNamesExactlyThose(t *testing.T) {
+	tier.Slow(t)
 	rapid.Check(t, func(t *rapid.T) {
 		x := newTable(t)
 		census := snapshot.Census{Reader: x.reader}

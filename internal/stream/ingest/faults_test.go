@@ -15,11 +15,13 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // Producers send every batch to a random broker, and some to two, while every
 // call to the catalog or the store may fail, lose its reply or land late.
 func TestEveryAnswerIsTrueWhileEverythingFails(t *testing.T) {
+	tier.Slow(t)
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

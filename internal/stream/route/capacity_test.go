@@ -59,6 +59,7 @@ func TestWritersThatAreHeldBackGetHelpAndKeepIt(t *testing.T) {
 }
 
 func TestAClusterWithNoHistoryStartsWideAndNarrows(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newFreshFleet(t, fleetCapacity, anyZone)
 	f.carries = each(2 * fleetCapacity)
@@ -148,6 +149,7 @@ func TestALearnedCapacityIsForgottenSlowly(t *testing.T) {
 }
 
 func TestABusyTopicNeverLiesOnOneMachine(t *testing.T) {
+	tier.Slow(t)
 	for _, clients := range [][]string{{anyZone}, {"a"}} {
 		for _, rate := range []int{20_000, 100_000, 300_000} {
 			t.Run(fmt.Sprint(clients, rate), func(t *testing.T) {

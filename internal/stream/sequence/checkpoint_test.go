@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/sequence"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestATableThatCatchesUpDuringACheckpointIsNoLongerRefused(t *testing.T) {
@@ -120,6 +121,7 @@ func TestABandWithSeveralBusyWritersIsRefusedNoSoonerThanAnother(t *testing.T) {
 
 // Each of the default 240 spills would have to last for 45 s. The first here is not spaced, so this times the second.
 func TestABandWithVeryManyWritersIsRefusedNoSoonerThanAnother(t *testing.T) {
+	tier.Slow(t)
 	synctest.Test(t, func(t *testing.T) {
 		const writers, promised = 60, 3 * time.Hour / 240
 		r := newRig(t)

@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest/ingesttest"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 var cutStride = flag.Int("cut-stride", 59, "try one in so many of the ways to cut four brokers")
@@ -182,6 +183,7 @@ func (q *quartet) keepQuiet() {
 }
 
 func TestHoweverLinksAreCutEveryWriterThatHasTheCatalogGetsOn(t *testing.T) {
+	tier.Slow(t)
 	faults := map[string]ingesttest.Fault{"lost": ingesttest.LosesAll, "one-way": ingesttest.LosesReplies, "refused": ingesttest.Refuses}
 	loads := map[string]func(*quartet){"busy": (*quartet).keepBusy, "quiet": (*quartet).keepQuiet}
 	all, stride := allCutSets(), *cutStride

@@ -71,6 +71,7 @@ func (b *broker) onSegmentGet(fn func(name string)) {
 }
 
 func TestEveryAnswerIsExactAndLastsTheGracePeriod(t *testing.T) {
+	tier.Slow(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
