@@ -18,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // drainByHand returns when every broker knows of the drain.
@@ -162,6 +163,7 @@ func TestAPingDoesNotMakeFranzGoHangUpOnABrokerThatIsSlowToStop(t *testing.T) {
 
 // It has been idle since the drain, and goes back to that broker: at once, just before it is unlisted, or much later.
 func TestAPingDoesNotMakeFranzGoHangUpOnADrainedBrokerAtAnyMoment(t *testing.T) {
+	tier.Slow(t)
 	for _, idle := range []time.Duration{0, 9 * time.Second, 10 * time.Minute} {
 		script(t, calm, func(t *testing.T, w *world) {
 			producer, leader, other := w.plainFranzGo(t)

@@ -104,6 +104,7 @@ func TestEightBrokersWriteTheSamePartitionsDenselyAndInOrder(t *testing.T) {
 }
 
 func TestEveryAcknowledgedEventOutlivesEveryProcess(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{
 		Catalogs: 3, Stores: 2, Compactors: 1, Flags: map[up.Role][]string{up.Broker: {"--checkpoint-entries=8"}},

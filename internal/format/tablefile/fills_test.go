@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	pinned "github.com/tarnhq/tarn/test/golden"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func avroVersion(fields string) shred.Schema {
@@ -636,6 +637,7 @@ func TestAFieldThatTakesAnothersNameIsInThatColumnInOlderRows(t *testing.T) {
 
 // Four fields come and go, and take each other's names. Each has its own number as its value.
 func TestNoNameOfAFieldIsNullInOlderRowsThoughNamesPassBetweenFields(t *testing.T) {
+	tier.Slow(t)
 	for seed := range uint64(100) {
 		g := newGenerator(seed)
 		var versions []shred.Schema

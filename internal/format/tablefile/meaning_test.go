@@ -493,6 +493,7 @@ func TestColumnsKeepTheirMeaningThroughCompatibleChanges(t *testing.T) {
 }
 
 func TestTheLatestVersionsColumnsHaveWhatItsReadersGet(t *testing.T) {
+	tier.Slow(t)
 	for _, language := range []shred.Type{shred.Avro, shred.Protobuf} {
 		for seed := range uint64(30) {
 			t.Run(fmt.Sprint(language, "/", seed), func(t *testing.T) { tell(t, seed, language, true) })

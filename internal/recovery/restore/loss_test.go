@@ -32,6 +32,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A place is where an event is.
@@ -226,6 +227,7 @@ func (w *world) imagesByRecord() (records [][]string) {
 }
 
 func TestARestoreFallsBackPastBadImagesAndNeverReusesAnOffset(t *testing.T) {
+	tier.Slow(t)
 	spoil := func(data []byte) []byte {
 		im := must(backup.Decode(data))
 		for _, item := range slices.Concat(im.Items, im.Log) {
