@@ -37,4 +37,4 @@ One run of faults under load, and the short simulation, stay. A test holds the s
 
 ## Not done
 
-The other passes' costs are still those of shared cores, and a cluster test without a line is not refused. Costs leave out children that a test kills, such as Spark.
+The other passes' costs are still those of shared cores, those of the newest tests are estimates, and a cluster test without a line is not refused. Costs leave out children that a test kills, such as Spark.
