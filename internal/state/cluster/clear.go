@@ -186,6 +186,10 @@ func (c *Cluster) takeCheck(ctx context.Context, e evidence) bool {
 	if !c.introduced.Load() || e.seal.Revision != 0 {
 		return true
 	}
+	// A node whose run ends with its check never stamps, so those that waited for it would take turns.
+	if c.doubts.endsRun(e.incarnation.Value) {
+		return true
+	}
 	turn := &c.doubts.turn
 	if e.checker != turn.revision {
 		*turn = checkTurn{revision: e.checker, seenAt: time.Now()}

@@ -61,3 +61,25 @@ func TestABreakOrASilenceEndsNoRun(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesDoNotWaitForEachOtherToEndTheirRuns(t *testing.T) {
+	withNode(t, func(t *testing.T, f *fleet, _ *member, _ *atomic.Bool) {
+		f.start(9)
+		for _, m := range f.nodes {
+			succeeded(0, m.keepToOneRun(func() {}))
+		}
+		f.restartCatalog()
+		began := time.Now()
+		for _, m := range f.nodes {
+			go func() { _, _ = m.Catalog().Read(t.Context(), catalog.Latest) }()
+		}
+		for _, m := range f.nodes {
+			if err := <-m.ended; !errors.Is(err, ErrRestarted) {
+				t.Errorf("a node ended with %v", err)
+			}
+		}
+		if took := time.Since(began); took >= checkerPatience { // of simulated time
+			t.Errorf("the last run ended after %v", took)
+		}
+	})
+}

@@ -57,6 +57,13 @@ func (d *doubts) adopt(incarnation []byte) bool {
 	return true
 }
 
+// endsRun reports whether adopt would end the run.
+func (d *doubts) endsRun(incarnation []byte) bool {
+	d.lock()
+	defer d.mu.Unlock()
+	return d.endRun != nil && !bytes.Equal(incarnation, d.incarnation)
+}
+
 // whyVoid is the error of every call once c is void.
 func (c *Cluster) whyVoid() error {
 	if c.restarted.Load() {
