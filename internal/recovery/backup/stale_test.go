@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
 )
@@ -43,11 +44,13 @@ func (s staleStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.
 }
 
 // acknowledgeInChain commits one claim, whose segment is stored as a broker's is.
-func (c *claimer) acknowledgeInChain(late bool) {
+func (c *claimer) acknowledgeInChain(late bool) { c.commit(c.claimInChain(late)) }
+
+func (c *claimer) claimInChain(late bool) *lane.BandEntry {
 	name := c.node.member.NewSegmentName(late)
 	e := must(c.tip.Claim(uint64(c.era), name, 0, nil)).Witnessing(c.committed)
 	data := segment.AppendTrailer(nil, [][]byte{e.Encode()})
-	c.commit(e.WithCopy(must(c.node.member.PutSegment(c.ctx, c.store, name, data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))))
+	return e.WithCopy(must(c.node.member.PutSegment(c.ctx, c.store, name, data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))))
 }
 
 func TestARollForwardFindsTheSegmentsThatAStaleListingHides(t *testing.T) {
@@ -86,6 +89,34 @@ func TestAStaleListingHidesNoWriterThatIsNewer(t *testing.T) {
 	})
 }
 
+// An idle writer wakes, and the sweep deletes its old links before anything new is committed.
+func TestAStaleListingHidesNoWriterWhoseListedLinksAreSwept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		member := c.node.member
+		c.acknowledgeInChain(false)
+		for range 3 {
+			c.tick(0)
+		}
+		must(0, member.Sync(c.ctx))
+		must(0, c.node.Record(c.ctx))
+		stale := c.listingAsOfNow()
+
+		claim := c.claimInChain(false)
+		spent := must(member.SpentLinks(c.ctx, c.store, must(member.Fence(c.ctx)).Horizon))
+		must(0, c.node.Record(c.ctx))
+		must(0, c.store.Delete(c.ctx, spent...))
+		old := catalogtest.Copy(t, c.catalog)
+		c.commit(claim)
+
+		// To wait for a newer listing is right too.
+		if _, err := c.startOn(old, stale); err != nil {
+			must(c.startOn(old, c.store))
+		}
+		c.wantTip(old)
+	})
+}
+
 func TestAStaleListingHidesNoConfirmedChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
@@ -96,6 +127,21 @@ func TestAStaleListingHidesNoConfirmedChange(t *testing.T) {
 			s.change(n.member)
 			must(n.step(s.ctx))
 		}
+		if _, err := s.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("the old catalog passes: %v", err)
+		}
+	})
+}
+
+// A group's first commit has no note, and any other's may have failed.
+func TestAStaleListingHidesNoCommitThatOnlyAnImageHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		old, stale := catalogtest.Copy(t, s.catalog), s.listingAsOfNow()
+		s.saveOffset(n.member, 10)
+		must(n.step(s.ctx))
 		if _, err := s.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
 			t.Errorf("the old catalog passes: %v", err)
 		}
