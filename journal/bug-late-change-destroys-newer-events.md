@@ -51,7 +51,7 @@ A client has connections to several brokers. Sarama, kafka-python and KafkaJS ea
 librdkafka and kafka-go failed their next call too, and Sarama its next two. That traded a rare fault, which Kafka shares, for failures in plain use, so it was undone for all but Java.
 franz-go passed that run, but its `Broker.Request` does not ask again. The same run then had no failure in any of the seven clients.
 
-**Tests.** `TestJavasChangeThatTheNetworkHeldBackSparesANewerTopic`, `TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic` and `TestAnIdleClientThatDoesNotAskAgainMayChangeATopicThatWasMadeAgain`.
+**Tests.** `TestJavasChangeThatTheNetworkHeldBackSparesANewerTopic`, `TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic`. Other clients were let through, until [all had to ask again](a-connection-older-than-its-topic.md).
 
 **Cost.** On a healthy cluster, Java's admin client can lose its connection at its next change to a topic that was made again. It sends the change again, unless its `retries` is set to 0. Nothing is stored, and the names take about 2 MB at most.
 

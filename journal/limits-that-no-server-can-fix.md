@@ -57,7 +57,7 @@ On Tarn the limits' tests were run, and each showed its case, except the script 
 
 ## Still known issues
 
-None of these fixes was built.
+Two of these fixes have since been built: [for a newer topic](a-connection-older-than-its-topic.md), and [for a stalled commit](commits-compare-the-rights.md).
 
 | Case | Why the proof fails |
 |---|---|

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/api/cutoff/cutofftest"
@@ -23,7 +24,7 @@ func (f *fixture) holdBack() (release func()) {
 	}
 }
 
-// librdkafka never repeats an admin request, so nothing but the cut may speak against one.
+// librdkafka never repeats an admin request, so only the cut, or a topic that was made again, may speak against one.
 func TestNoRequestThatTheNetworkHeldBackUndoesANewerOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
@@ -39,6 +40,7 @@ func TestNoRequestThatTheNetworkHeldBackUndoesANewerOne(t *testing.T) {
 	creator := f.dialWith("librdkafka", "2.16.1")
 	release := f.holdBack()
 	idle := f.dialWith("librdkafka", "2.16.1")
+	silent := f.dialWith("librdkafka", "2.16.1")
 	for i, c := range held {
 		c.send(requests[i])
 	}
@@ -68,5 +70,10 @@ func TestNoRequestThatTheNetworkHeldBackUndoesANewerOne(t *testing.T) {
 	expect(t, "a late commit that undoes nothing", harmless.receive().(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode, 0)
 
 	expect(t, "a commit after a mere silence", resetOver(idle, "g", 2), 0)
-	expect(t, "a deletion after it", ask[*kmsg.DeleteTopicsResponse](idle, deletionOfT()).Topics[0].ErrorCode, 0)
+	deletion := func(c *client, name string) int16 {
+		return ask[*kmsg.DeleteTopicsResponse](c, &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{name}}).Topics[0].ErrorCode
+	}
+	expect(t, "a deletion of the topic that was made again", deletion(idle, "t"), kerr.NotController.Code)
+	expect(t, "its repetition", deletion(idle, "t"), 0)
+	expect(t, "a deletion after a mere silence", deletion(silent, "new"), 0)
 }

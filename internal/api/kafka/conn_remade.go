@@ -3,7 +3,8 @@ package kafka
 // Sparing a topic that was made again from a request that the network or a proxy has held back.
 //
 // If neither end was away, conn_stale.go does not apply, and a fresh request over an idle connection looks
-// the same. So only a client is doubted that can be made to ask again, unseen. See journal/stale-requests.md.
+// the same. So every client whose connection is older than the topic has to ask again.
+// See journal/a-connection-older-than-its-topic.md.
 
 import (
 	"context"
@@ -17,17 +18,19 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-var errRemade = refusal{kerr.NotController, "the topic was made again since this connection was opened; to delete the new one, ask again"}
+const remadeReason = "the topic was made again since this connection was opened; to change or delete the new one, ask again"
+
+var (
+	errRemade = refusal{kerr.RequestTimedOut, remadeReason}
+	// errRemadeDeletion has the code at which most clients repeat a DeleteTopics by themselves.
+	errRemadeDeletion = refusal{kerr.NotController, remadeReason}
+)
 
 // mayMeanOlderTopic reports whether a request names a topic that another connection
 // has deleted, and that was made again, since the request may have been sent.
-func (c *conn) mayMeanOlderTopic(ctx context.Context, r *request, req kmsg.Request) bool {
-	habits := c.client.Profile()
-	asksAgain := habits.ResendsChanges || r.api.key == kmsg.DeleteTopics && habits.RetriesTopicDeletions()
-	if !asksAgain {
-		return false
-	}
-	topics, sent := c.server.cfg.Topics, c.sentAfter
+func (s *staleness) mayMeanOlderTopic(ctx context.Context, r *request, req kmsg.Request) bool {
+	c := s.c
+	topics, sent := c.server.cfg.Topics, s.sentAfter
 	if c.ownTopics.After(sent) {
 		sent = c.ownTopics
 	}
@@ -44,20 +47,13 @@ func (c *conn) mayMeanOlderTopic(ctx context.Context, r *request, req kmsg.Reque
 	return topics.Sync(ctx) != nil || slices.ContainsFunc(doubted, exists)
 }
 
-// askAgain refuses the whole of a request that mayMeanOlderTopic, in the way that makes its client repeat it.
-func (c *conn) askAgain(r *request, req kmsg.Request, out *encoder) error {
-	deletion, ok := req.(*kmsg.DeleteTopicsRequest)
-	if !ok || c.client.Profile().ResendsChanges {
-		return dropRemade
+// askAgain returns the error for each commit of a request that mayMeanOlderTopic. Its repetition is carried out.
+func (s *staleness) askAgain(key kmsg.Key) error {
+	s.c.askedAgain = time.Now()
+	if key == kmsg.DeleteTopics {
+		return errRemadeDeletion
 	}
-	c.askedAgain = time.Now()
-	resp := kmsg.NewPtrDeleteTopicsResponse()
-	for _, ref := range distinct(topicsToDelete(deletion)) {
-		answer := deletionAnswer(ref)
-		answer.ErrorCode, answer.ErrorMessage = explained(errRemade)
-		resp.Topics = append(resp.Topics, answer)
-	}
-	return c.respond(r, resp, out)
+	return errRemade
 }
 
 // firstProduceByID is the version of Produce from which it says which topic of a name it means.
@@ -70,7 +66,8 @@ func (c *conn) mayFeedOlderTopic(r *request) bool {
 		return false
 	}
 	sent := c.sentAfter
-	if !c.client.Profile().ResendsUnchanged(batches[0].Records) {
+	if r.produce.acks == 0 {
+		// This producer sends nothing again, so only a known cut is worth the loss.
 		sent = c.cuts.HeldSince(r.arrived)
 	}
 	if sent.IsZero() {

@@ -109,10 +109,6 @@ func TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic(t *testi
 			expect(t, "reading the topics", f.cfg.Topics.Sync(t.Context()), nil)
 
 			held.send(f.produce(batchOf("x")))
-			if !anotherStayed {
-				expect(t, "the error", produced(held.receive())[0].ErrorCode, 0)
-				return
-			}
 			held.expectClosed()
 			f.log.locked(func() {
 				_, end := f.log.partition(newer, 0)
@@ -311,19 +307,29 @@ func TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic(t *testing.T) {
 	expect(t, "a deletion of the topic that it has made", deletion(c), 0)
 }
 
-// These would fail the call if they lost the connection, and so would franz-go's Broker.Request.
-func TestAnIdleClientThatDoesNotAskAgainMayChangeATopicThatWasMadeAgain(t *testing.T) {
+// These would fail the call if they lost the connection, and some would never open another.
+func TestAChangeThatAProxyHeldBackSparesANewerTopicUntilItsClientAsksAgain(t *testing.T) {
 	t.Parallel()
 	for _, software := range []string{"librdkafka", "sarama", "kafka-python", "kgo", ""} {
 		f := newFixture(t)
-		idle := f.dial()
+		held := f.dial()
 		if software != "" {
-			idle = f.dialWith(software, "1.0.0")
+			held = f.dialWith(software, "1.0.0")
 		}
-		ask[*kmsg.MetadataResponse](idle, &kmsg.MetadataRequest{Version: 1})
+		ask[*kmsg.MetadataResponse](held, &kmsg.MetadataRequest{Version: 1})
 		f.remake()
-		change := &kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t"}}}
-		expect(t, "the error for "+software, ask[*kmsg.AlterConfigsResponse](idle, change).Resources[0].ErrorCode, 0)
+		change := &kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{
+			ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t",
+			Configs: []kmsg.AlterConfigsRequestResourceConfig{{Name: "retention.ms", Value: new("3600000")}},
+		}}}
+		retention := func() string {
+			expect(t, "reading the topics", f.others.Sync(t.Context()), nil)
+			return f.others.Current().ByName("t").Config["retention.ms"]
+		}
+		expect(t, "the error for "+software, ask[*kmsg.AlterConfigsResponse](held, change).Resources[0].ErrorCode, kerr.RequestTimedOut.Code)
+		expect(t, "the new topic's retention", retention(), "")
+		expect(t, "the error once it asks again", ask[*kmsg.AlterConfigsResponse](held, change).Resources[0].ErrorCode, 0)
+		expect(t, "the retention then", retention(), "3600000")
 	}
 }
 
@@ -336,11 +342,7 @@ func TestLibrdkafkasChangeThatAProxyHeldBackSparesANewerTopic(t *testing.T) {
 
 	held.send(deletionOfT())
 	_, _ = held.frame() // a reply or the end of the connection
-	var verdict error
-	if !f.hasTopic("t") {
-		verdict = errors.New("the new topic is deleted")
-	}
-	knownbug.Shows(t, verdict)
+	expect(t, "the new topic is there", f.hasTopic("t"), true)
 }
 
 // A proxy opens its own connection only when it can deliver, so the request looks like any that is new.
@@ -368,8 +370,22 @@ func TestAProduceWithoutIdempotenceThatAProxyHeldBackStaysOutOfANewerTopic(t *te
 	ask[*kmsg.DeleteTopicsResponse](f.dial(), &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}})
 	must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
 
+	held.send(f.produce(batchOf("x")))
+	held.expectClosed()
+	expect(t, "the new topic's events", f.eventsOfT(), 0)
+	expect(t, "the error over a new connection", produced(ask[*kmsg.ProduceResponse](f.dial(), f.produce(batchOf("x"))))[0].ErrorCode, 0)
+}
+
+func TestAProduceThatAProxyHeldBackWithItsConnectionStaysOutOfANewerTopic(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.remake()
+
+	held := f.dial()
+	held.send(f.produce(batchOf("x")))
+	_, _ = held.frame() // a reply or the end of the connection
 	var verdict error
-	if ask[*kmsg.ProduceResponse](held, f.produce(batchOf("x"))).Topics[0].Partitions[0].ErrorCode == 0 {
+	if f.eventsOfT() > 0 {
 		verdict = errors.New("the new topic has the old one's event")
 	}
 	knownbug.Shows(t, verdict)
