@@ -13,6 +13,8 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -45,11 +47,13 @@ func (s staleStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.
 }
 
 // acknowledgeInChain commits one claim, whose segment is stored as a broker's is.
-func (c *claimer) acknowledgeInChain(late bool) {
+func (c *claimer) acknowledgeInChain(late bool) { c.commit(c.claimInChain(late)) }
+
+func (c *claimer) claimInChain(late bool) *lane.BandEntry {
 	name := c.node.member.NewSegmentName(late)
 	e := must(c.tip.Claim(uint64(c.era), name, 0, nil)).Witnessing(c.committed)
 	data := segment.AppendTrailer(nil, [][]byte{e.Encode()})
-	c.commit(e.WithCopy(must(c.node.member.PutSegment(c.ctx, c.store, name, data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))))
+	return e.WithCopy(must(c.node.member.PutSegment(c.ctx, c.store, name, data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))))
 }
 
 func TestARollForwardFindsTheSegmentsThatAStaleListingHides(t *testing.T) {
@@ -85,6 +89,38 @@ func TestAStaleListingHidesNoWriterThatIsNewer(t *testing.T) {
 		}
 		must(c.startOn(afterWriter, c.store))
 		c.wantTip(afterWriter)
+	})
+}
+
+// An idle writer wakes, and the sweep deletes its old links before anything new is committed.
+func TestAStaleListingHidesNoWriterWhoseListedLinksAreSwept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		member := c.node.member
+		c.acknowledgeInChain(false)
+		for range 3 {
+			c.tick(0)
+		}
+		must(0, member.Sync(c.ctx))
+		must(0, c.node.Record(c.ctx))
+		stale := c.listingAsOfNow()
+
+		claim := c.claimInChain(false)
+		spent := must(member.SpentLinks(c.ctx, c.store, must(member.Fence(c.ctx)).Horizon))
+		must(0, c.node.Record(c.ctx))
+		must(0, c.store.Delete(c.ctx, spent...))
+		old := catalogtest.Copy(t, c.catalog)
+		c.commit(claim)
+
+		// To wait for a newer listing is right too.
+		if _, err := c.startOn(old, stale); err != nil {
+			must(c.startOn(old, c.store))
+		}
+		var verdict error
+		if newest := must(old.Read(c.ctx, catalog.Latest, c.band.NewestEntry())).First(0); string(newest.Value) != string(c.tip.Encode()) {
+			verdict = fmt.Errorf("the band ends with %q, and not with the claim for position %d", newest.Key, c.tip.Position)
+		}
+		knownbug.Shows(t, verdict)
 	})
 }
 
