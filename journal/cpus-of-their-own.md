@@ -38,3 +38,10 @@ One run of faults under load, and the short simulation, stay. A test holds the s
 ## Not done
 
 The other passes' costs are still those of shared cores, those of the newest tests are estimates, and a cluster test without a line is not refused. Costs leave out children that a test kills, such as Spark.
+
+## What was measured
+
+The first pinned run took 39 minutes with its builds and tools, and 5,798 tests passed. Tests ran about a fifth faster than their recorded costs.
+
+The quick tier's 15 minutes are not shown. On two cores of a busy machine, with an empty cache, the build took 5 min 13 s. The run was ended after 12.5 minutes, when 110 of about 241 processes had passed, the longest first.
+The sum that the test holds counts CPU only, and two cores run just six clusters at once, so waiting may be the limit.
