@@ -8,22 +8,36 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// rollNotes gives groups the commits that the catalog has lost.
-func (r roller) rollNotes(ctx context.Context, era cluster.Era, topics *topic.Set, commit cluster.CommitFunc) error {
+// searchNotes returns the notes of an era and of later ones, even if a stale listing hides them.
+func (r roller) searchNotes(ctx context.Context, era cluster.Era) ([]objstore.Object, error) {
+	found, err := r.cluster.SearchKeys(ctx, r.store, era)
+	if err != nil {
+		return nil, fmt.Errorf("asking for the newest commits by name: %w", err)
+	}
+	if len(found.Unreadable) > 0 {
+		r.log.Warn("some links are damaged, so only a listing finds their offset commits", "error", fmt.Sprintf("%.1000v", errors.Join(found.Unreadable...)))
+	}
+	return found.Segments, nil
+}
+
+// rollNotes gives groups the commits that the catalog has lost. known are the result of searchNotes.
+func (r roller) rollNotes(ctx context.Context, era cluster.Era, topics *topic.Set, known []objstore.Object, commit cluster.CommitFunc) error {
 	heads := groupstore.HeadKeys
 	heads.KeysOnly = true
 	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, heads)
 	if err != nil || len(view.Ranges[0]) == 0 {
 		return err
 	}
-	groups, unreadable, err := groupstore.ReadNotes(ctx, r.store, era, view.Ranges[0])
+	groups, unreadable, err := groupstore.ReadNotes(ctx, r.store, era, view.Ranges[0], known...)
 	if err != nil {
 		return err
 	}
@@ -76,9 +90,9 @@ func (r *Recorder) deleteNotes(ctx context.Context, through catalog.Revision) er
 			return err
 		}
 		epoch, revision, ok := groupstore.ParseNoteName(object.Name)
-		if ok && (epoch < own || epoch == own && revision <= through) {
+		if ok && !chain.IsFence(object) && (epoch < own || epoch == own && revision <= through) {
 			overtaken = append(overtaken, object.Name)
 		}
 	}
-	return r.cfg.Store.Delete(ctx, overtaken...)
+	return r.cfg.Cluster.SweepKeys(ctx, r.cfg.Store, through, overtaken)
 }

@@ -41,8 +41,14 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 	if err != nil {
 		return err
 	}
+	var notes []objstore.Object
+	var search errgroup.Group
+	search.Go(func() (err error) {
+		notes, err = r.searchNotes(ctx, era)
+		return err
+	})
 	found, err := claims.FollowByName(ctx, r.cluster, r.store, anchor)
-	if err != nil {
+	if err := cmp.Or(search.Wait(), err); err != nil {
 		return err
 	}
 	// Damage alone must not call for a restore. If the catalog has lost such a segment's commit, later claims prove it.
@@ -55,7 +61,7 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 		return err
 	}
 	topics := topic.ReadableSet(view.Ranges[0])
-	if err := r.rollNotes(ctx, era, topics, commit); err != nil {
+	if err := r.rollNotes(ctx, era, topics, notes, commit); err != nil {
 		return err
 	}
 

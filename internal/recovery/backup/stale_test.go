@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"iter"
 	"strings"
@@ -17,7 +16,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // staleStore lists only the objects that it had at some moment. It answers all else truly.
@@ -149,10 +147,8 @@ func TestAStaleListingHidesNoCommit(t *testing.T) {
 		s.commitOffset(first, 20)
 		must(0, CatchUp(s.ctx, must(Visit(s.ctx, old, stale)), stale, quiet))
 
-		var verdict error
 		if got, _ := must(groupstore.Read(s.ctx, old, "g")).Offsets.Get(notedPartition); got.At != 20 {
-			verdict = fmt.Errorf("the group is at %d, though 20 was confirmed", got.At)
+			t.Errorf("the group is at %d, though 20 was confirmed", got.At)
 		}
-		knownbug.Shows(t, verdict)
 	})
 }

@@ -22,7 +22,7 @@ func fenceWriters(ctx context.Context, cfg Config, store *rememberingStore, hori
 	if err != nil {
 		return err
 	}
-	unlisted, err := chain.Walk{Store: cfg.Store, From: uint32(horizon), Listed: append(links, listed...)}.Fence(ctx)
+	unlisted, err := chain.Walk{Store: cfg.Store, From: uint64(horizon), Listed: append(links, listed...)}.Fence(ctx)
 	if err != nil {
 		return fmt.Errorf("fencing the old cluster's writers: %w", err)
 	}
@@ -31,5 +31,18 @@ func fenceWriters(ctx context.Context, cfg Config, store *rememberingStore, hori
 	}
 	// The fence rests on all of these, so no later listing may leave one out.
 	store.remember(append(listed, unlisted.Segments...))
+	return nil
+}
+
+// fenceKeys is fenceWriters for the notes of commits, in all epochs before the restore's own.
+func fenceKeys(ctx context.Context, cfg Config, store *rememberingStore, own uint16) error {
+	found, err := cluster.FenceKeys(ctx, cfg.Store, own)
+	if err != nil {
+		return fmt.Errorf("fencing the old cluster's commits: %w", err)
+	}
+	if len(found.Unreadable) > 0 {
+		cfg.Logger.Warn("some old nodes' commits are fenced only by their leases, since their links are damaged", "error", fmt.Sprintf("%.1000v", errors.Join(found.Unreadable...)))
+	}
+	store.remember(found.Segments)
 	return nil
 }

@@ -18,6 +18,8 @@
 // Nothing is covered across generations, or beyond a chain's life. So the sweep, which deletes only below
 // the horizon, takes away no cover from a segment that could still be committed. It never deletes a fence.
 //
+// Notes of commits have chains too, with revisions for generations. See keys.go.
+//
 // test/model checks these rules. See journal/chains.md for the simpler ones that fail.
 package chain
 
@@ -47,13 +49,17 @@ const (
 
 // An identity tells one chain from all others.
 type identity struct {
-	birth uint32 // a generation
+	kind  Kind
+	birth uint64 // a generation
 	token uint64 // random
 }
 
+// lastGeneration is the highest that the chain may name.
+func (id identity) lastGeneration() uint64 { return id.birth + id.kind.life() }
+
 // A place is a segment's position in its chain.
 type place struct {
-	Generation uint32 `json:"generation"`
+	Generation uint64 `json:"generation"`
 	Number     uint64 `json:"number"`
 }
 
@@ -74,13 +80,16 @@ func segmentName(token uint64, p place, late bool) string {
 
 var segmentPattern = regexp.MustCompile(`^` + segment.Folder + `[0-9a-f]/g([0-9a-f]{8})-([0-9a-f]{16})-([0-9a-f]{1,15})(?:-late)?\.[0-7]$`)
 
-// parseSegment takes the name of any copy. It fails for a segment that belongs to no chain.
+// parseSegment takes the name of any copy, and that of a note too. It fails for one that belongs to no chain.
 func parseSegment(object string) (token uint64, _ place, ok bool) {
 	match := segmentPattern.FindStringSubmatch(object)
 	if match == nil {
+		match = notePattern.FindStringSubmatch(object)
+	}
+	if match == nil {
 		return 0, place{}, false
 	}
-	return parseHex(match[2]), place{Generation: uint32(parseHex(match[1])), Number: parseHex(match[3])}, true
+	return parseHex(match[2]), place{Generation: parseHex(match[1]), Number: parseHex(match[3])}, true
 }
 
 // parseHex is for digits that a pattern has checked.
@@ -94,7 +103,7 @@ type linkName struct {
 	chain  identity
 	number uint64
 	// after is the Generation of the link before, which tells the sweep that one's age without a read.
-	after uint32
+	after uint64
 }
 
 func (id identity) firstLink() linkName { return linkName{chain: id, after: id.birth} }
@@ -105,6 +114,9 @@ func (n linkName) next(own link) linkName {
 
 // copies returns the names that the link may be stored under, so that no one part of the store can hold it up.
 func (n linkName) copies() []string {
+	if n.chain.kind.ofKeys {
+		return segment.CopyNames(n.keysName())
+	}
 	return segment.CopyNames(fmt.Sprintf("%sg%08x-%016x-%x-%08x.0", Folder, n.chain.birth, n.chain.token, n.number, n.after))
 }
 
@@ -119,16 +131,16 @@ var linkPattern = regexp.MustCompile(`^` + Folder + `g([0-9a-f]{8})-([0-9a-f]{16
 func parseLink(object string) (_ linkName, ok bool) {
 	match := linkPattern.FindStringSubmatch(object)
 	if match == nil {
-		return linkName{}, false
+		return parseKeysLink(object)
 	}
-	id := identity{birth: uint32(parseHex(match[1])), token: parseHex(match[2])}
-	return linkName{chain: id, number: parseHex(match[3]), after: uint32(parseHex(match[4]))}, true
+	id := identity{birth: parseHex(match[1]), token: parseHex(match[2])}
+	return linkName{chain: id, number: parseHex(match[3]), after: parseHex(match[4])}, true
 }
 
 // A link names segments that no earlier one covers.
 type link struct {
 	// Generation is at least that of each of its segments, and of the link before.
-	Generation uint32  `json:"generation"`
+	Generation uint64  `json:"generation"`
 	Segments   []place `json:"segments"`
 }
 
@@ -148,5 +160,7 @@ func IsFence(object objstore.Object) bool {
 	if object.Size != int64(len(fence)) {
 		return false
 	}
-	return segmentPattern.MatchString(object.Name) || path.Dir(object.Name)+"/" == Folder
+	_, _, isNumbered := parseSegment(object.Name)
+	folder := path.Dir(object.Name) + "/"
+	return isNumbered || folder == Folder || folder == keysFolder
 }

@@ -77,7 +77,7 @@ func (s *scene) put() string {
 }
 
 func (s *scene) walk(listed []objstore.Object) Walk {
-	return Walk{Store: s.bucket, From: s.horizon.Load(), Listed: listed}
+	return Walk{Store: s.bucket, From: uint64(s.horizon.Load()), Listed: listed}
 }
 
 // restore returns the segments that a restore would have, by the names of their first copies.
@@ -101,7 +101,7 @@ func firstCopies(objects []objstore.Object) map[string]bool {
 func (s *scene) sweep() {
 	doomed := Spent(s.bucket.Objects(Folder), s.horizon.Load())
 	for _, object := range s.bucket.Objects(segment.Folder) {
-		if _, p, _ := parseSegment(object.Name); p.Generation < s.horizon.Load() && !IsFence(object) {
+		if _, p, _ := parseSegment(object.Name); p.Generation < uint64(s.horizon.Load()) && !IsFence(object) {
 			doomed = append(doomed, object.Name)
 		}
 	}
@@ -183,7 +183,7 @@ func (s *scene) load(random *rand.Rand, meanwhile func(counted []string)) []stri
 	var counted []string
 	isFresh := func(name string) bool {
 		_, p, _ := parseSegment(name)
-		return p.Generation >= s.horizon.Load()
+		return p.Generation >= uint64(s.horizon.Load())
 	}
 	soFar := func() []string {
 		mu.Lock()
@@ -295,7 +295,7 @@ func TestAFenceTakesFewNamesAndTheSecondNone(t *testing.T) {
 		}
 		return do()
 	})
-	must(Walk{Store: s.link, From: s.horizon.Load(), Listed: s.bucket.Objects("")}.Fence(t.Context()))
+	must(Walk{Store: s.link, From: uint64(s.horizon.Load()), Listed: s.bucket.Objects("")}.Fence(t.Context()))
 }
 
 func TestADamagedLinkIsReported(t *testing.T) {

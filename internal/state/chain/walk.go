@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -28,15 +27,16 @@ const (
 // A Walk goes along every chain by name, from what listings have shown.
 type Walk struct {
 	Store objstore.Store
-	// From is a generation below which no commit can newly name a segment.
-	From uint32
+	Kind  Kind
+	// From is a generation below which no commit can newly name a segment, or a revision below which no note is needed.
+	From uint64
 	// Listed has at least the objects of Folder, and the segments from From on. It may have some twice.
 	Listed []objstore.Object
 }
 
 // Found is the outcome of a Walk.
 type Found struct {
-	// Segments are those that were not listed.
+	// Segments are those that were not listed, or else the notes.
 	Segments []objstore.Object
 	// Unreadable has an error for each link of which no copy is sound. Its chain may go on unseen.
 	Unreadable []error
@@ -87,12 +87,12 @@ type listing struct {
 	segments []place
 }
 
-// listChains groups objects by their chains' tokens. It leaves out fences, and the segments of chains that have no link.
-func listChains(objects []objstore.Object) map[uint64]*listing {
+// listChains groups the objects of a kind by their chains' tokens. It leaves out fences, and the segments of chains that have no link.
+func listChains(kind Kind, objects []objstore.Object) map[uint64]*listing {
 	chains := map[uint64]*listing{}
 	for _, object := range objects {
 		name, isLink := parseLink(object.Name)
-		if !isLink || IsFence(object) {
+		if !isLink || name.chain.kind != kind || IsFence(object) {
 			continue
 		}
 		l := chains[name.chain.token]
@@ -114,7 +114,7 @@ func listChains(objects []objstore.Object) map[uint64]*listing {
 }
 
 // spentBelow returns the links that lead to nothing from a generation on, and that no walk needs to find the next.
-func (l *listing) spentBelow(generation uint32) map[linkName]bool {
+func (l *listing) spentBelow(generation uint64) map[linkName]bool {
 	var firstNeeded uint64
 	for name := range l.links {
 		// Generations of links never fall, so this speaks for all before it.
@@ -124,7 +124,7 @@ func (l *listing) spentBelow(generation uint32) map[linkName]bool {
 	}
 	spent := map[linkName]bool{}
 	for name := range l.links {
-		if name.number < firstNeeded || name.chain.birth+life < generation {
+		if name.number < firstNeeded || name.chain.lastGeneration() < generation {
 			spent[name] = true
 		}
 	}
@@ -133,8 +133,12 @@ func (l *listing) spentBelow(generation uint32) map[linkName]bool {
 
 // Spent returns those among the listed objects of Folder that the sweep may delete, given the horizon.
 // It must make sure, after the listing, that no restore has begun.
-func Spent(listed []objstore.Object, horizon uint32) (objects []string) {
-	for _, l := range listChains(listed) {
+func Spent(listed []objstore.Object, horizon uint32) []string {
+	return Kind{}.spent(listed, uint64(horizon))
+}
+
+func (k Kind) spent(listed []objstore.Object, horizon uint64) (objects []string) {
+	for _, l := range listChains(k, listed) {
 		for name := range l.spentBelow(horizon) {
 			objects = append(objects, l.links[name]...)
 		}
@@ -151,7 +155,7 @@ func (w Walk) run(ctx context.Context, probe probe) (Found, error) {
 	}
 	chains, ctx := errgroup.WithContext(objstore.Foreground(ctx))
 	chains.SetLimit(maxParallelChains)
-	for token, l := range listChains(w.Listed) {
+	for token, l := range listChains(w.Kind, w.Listed) {
 		chains.Go(func() error {
 			// The links come first. Once the next is fenced, only segments can cover segments.
 			linked, err := r.followLinks(ctx, l)
@@ -260,8 +264,7 @@ func (r *walker) followSegments(ctx context.Context, token uint64, listed, linke
 					continue
 				}
 				probed[p] = true
-				names = append(names, segment.CopyNames(segmentName(token, p, false))...)
-				names = append(names, segment.CopyNames(segmentName(token, p, true))...)
+				names = append(names, r.Kind.names(token, p)...)
 			}
 		}
 		present, err := r.probeAll(ctx, names)

@@ -29,8 +29,11 @@ var ErrFenced = errors.New("a restore has fenced this node")
 type Config struct {
 	// Store takes the links.
 	Store objstore.Store
-	// Generations returns the current generation and the horizon, as far as the node knows.
+	Kind  Kind
+	// Generations returns the current generation and the horizon, as far as the node knows. It is for segments.
 	Generations func() (current, horizon uint32)
+	// Revision returns the newest that the node has seen. It is for chains of Keys.
+	Revision func() uint64
 	// Register is called once a chain's first link is stored. It returns nil only if no restore had begun by then.
 	Register func(context.Context) error
 }
@@ -42,6 +45,7 @@ type Writer struct {
 	mu sync.Mutex
 	// previous is kept for the PUTs that are under way when a chain is replaced. Either may be nil.
 	current, previous *sequence
+	run               run // of notes
 }
 
 // A sequence is what a Writer knows of one of its chains. Writer.mu guards it.
@@ -63,21 +67,22 @@ type sequence struct {
 // NewWriter returns a Writer. It sends no request.
 func NewWriter(cfg Config) *Writer { return &Writer{cfg: cfg} }
 
-func newSequence(birth uint32) *sequence {
+func (w *Writer) newSequence(birth uint64) *sequence {
 	var token [8]byte
 	rand.Read(token[:])
-	id := identity{birth: birth, token: binary.BigEndian.Uint64(token[:])}
+	id := identity{kind: w.cfg.Kind, birth: birth, token: binary.BigEndian.Uint64(token[:])}
 	return &sequence{id: id, nextLink: id.firstLink(), changed: make(chan struct{})}
 }
 
 // Name returns that of copy 0 of a new segment. late says that it has only late claims.
 func (w *Writer) Name(late bool) string {
-	current, horizon := w.cfg.Generations()
+	generation, horizon := w.cfg.Generations()
+	current := uint64(generation)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s := w.living(current)
 
-	lag := min(maxLag, (current-min(horizon, current))/lagShare)
+	lag := min(maxLag, (current-min(uint64(horizon), current))/lagShare)
 	mayKeep := s.last.Number > 0 && s.last.Generation <= current && current-s.last.Generation <= lag
 	if !mayKeep {
 		s.last.Generation = current
@@ -87,9 +92,9 @@ func (w *Writer) Name(late bool) string {
 }
 
 // living returns a chain that may name a segment of a generation. The caller holds mu.
-func (w *Writer) living(generation uint32) *sequence {
-	if w.current == nil || generation > w.current.id.birth+life {
-		w.replace(newSequence(generation))
+func (w *Writer) living(generation uint64) *sequence {
+	if w.current == nil || generation > w.current.id.lastGeneration() {
+		w.replace(w.newSequence(generation))
 	}
 	return w.current
 }
@@ -99,16 +104,24 @@ func (w *Writer) replace(s *sequence) {
 	w.current = s
 }
 
+func (w *Writer) generation() uint64 {
+	if w.cfg.Kind.ofKeys {
+		return w.cfg.Revision()
+	}
+	current, _ := w.cfg.Generations()
+	return uint64(current)
+}
+
 // Renew registers a chain ahead of need, so that no segment has to wait for that. Once it has
 // succeeded, it does nothing until half the chain's life is over.
 func (w *Writer) Renew(ctx context.Context) error {
-	generation, _ := w.cfg.Generations()
+	generation := w.generation()
 	w.mu.Lock()
 	old := w.living(generation)
 	w.mu.Unlock()
 	s := old
-	if generation > old.id.birth+life/2 {
-		s = newSequence(generation)
+	if generation > old.id.birth+w.cfg.Kind.life()/2 {
+		s = w.newSequence(generation)
 	}
 	if err := w.linkUntil(ctx, s, func() bool { return s.nextLink.number > 0 }); err != nil {
 		return err

@@ -48,11 +48,16 @@ func (c *Cluster) PutSegment(ctx context.Context, store objstore.Store, name str
 			return err
 		})
 	})
+	return uint8(stored), c.stopIfFenced(ctx, err)
+}
+
+// stopIfFenced passes on the error of a chain's PUT.
+func (c *Cluster) stopIfFenced(ctx context.Context, err error) error {
 	if errors.Is(err, chain.ErrFenced) {
 		// The end marks are the proof that stops the node.
-		err = cmp.Or(c.lease.lookNow(ctx), err)
+		return cmp.Or(c.lease.lookNow(ctx), err)
 	}
-	return uint8(stored), err
+	return err
 }
 
 // registerChain follows the PUT of a chain's first link, which nobody can guess.
@@ -75,7 +80,9 @@ func (c *Cluster) registerChain(ctx context.Context) error {
 
 // KeepChain keeps a chain registered for this node's segments, until ctx ends.
 // It makes Run return objstore.ErrUnconditional if the store could not fence them.
-func (c *Cluster) KeepChain(ctx context.Context) {
+func (c *Cluster) KeepChain(ctx context.Context) { c.keepChain(ctx, c.chain) }
+
+func (c *Cluster) keepChain(ctx context.Context, w *chain.Writer) {
 	for c.ReadOnly() {
 		if backoff.Sleep(ctx, acceptPoll) != nil {
 			return
@@ -84,7 +91,7 @@ func (c *Cluster) KeepChain(ctx context.Context) {
 	retry := backoff.Backoff{Min: minRenewRetry, Max: renewChainEvery}
 	for checked := false; ctx.Err() == nil; {
 		try, cancel := context.WithTimeout(ctx, renewTimeout)
-		err := c.chain.Renew(try)
+		err := w.Renew(try)
 		if err == nil && !checked {
 			err = objstore.CheckCreate(try, c.store)
 			checked = err == nil

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -26,7 +27,7 @@ import (
 )
 
 // NoteFolder is where Notes live in the bucket, until the transcript has overtaken them.
-const NoteFolder = "offsets/"
+const NoteFolder = chain.NoteFolder
 
 const (
 	notePattern = "%04x-%016x-"
@@ -92,17 +93,24 @@ type Noted map[Partition]Offset
 
 // ReadNotes returns what the bucket's Notes add to the groups of a catalog, which is in an era and has some
 // items of HeadKeys. A group that it lacks was deleted, since none is confirmed before the transcript has it.
-func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads []catalog.Item) (_ map[string]Noted, unreadable []error, _ error) {
+// known are objects to read even if the store does not list them.
+func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads []catalog.Item, known ...objstore.Object) (_ map[string]Noted, unreadable []error, _ error) {
 	objects := map[string]bool{}
+	add := func(object objstore.Object) {
+		if epoch, _, ok := ParseNoteName(object.Name); ok && epoch == era.Epoch() && !chain.IsFence(object) {
+			objects[object.Name] = true
+		}
+	}
+	for _, object := range known {
+		add(object)
+	}
 	// There are two listings, since what a short one has missed would be lost for good.
 	for range 2 {
 		for object, err := range store.List(ctx, NoteFolder) {
 			if err != nil {
 				return nil, nil, err
 			}
-			if epoch, _, ok := ParseNoteName(object.Name); ok && epoch == era.Epoch() {
-				objects[object.Name] = true
-			}
+			add(object)
 		}
 	}
 	written := map[string]catalog.Revision{}
@@ -168,7 +176,7 @@ func newestOf(notes []Note) map[string]Noted {
 	return groups
 }
 
-// ParseNoteName returns the epoch of an object's Notes, and the highest of their revisions.
+// ParseNoteName returns the epoch of an object's Notes, and a revision that none of them is above.
 func ParseNoteName(object string) (epoch uint16, newest catalog.Revision, ok bool) {
 	// At level 5 the names were not spread.
 	_, err := fmt.Sscanf(path.Base(object), notePattern, &epoch, &newest)

@@ -2,9 +2,6 @@ package groupstore
 
 import (
 	"context"
-	"crypto/rand"
-	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -26,8 +23,6 @@ const (
 	maxNoteUploads = 4
 	maxNoteBytes   = 4 << 20
 	noteTimeout    = 5 * time.Second
-	// An object can be stored under noteNames, so no one part of the store can hold it up.
-	noteNames = 8
 )
 
 // A NoteWriter stores the Notes of one broker's groups, many in an object. It drops
@@ -116,16 +111,7 @@ func (w *NoteWriter) take() *noteBatch {
 func (w *NoteWriter) upload(ctx context.Context, batch *noteBatch) error {
 	ctx, cancel := context.WithTimeout(objstore.Foreground(ctx), noteTimeout)
 	defer cancel()
-	names := make([]string, noteNames)
-	for i := range names {
-		name := fmt.Sprintf(notePattern, batch.era.Epoch(), batch.newest) + strings.ToLower(rand.Text()[:12])
-		names[i] = objstore.Spread(NoteFolder, name)
-	}
-	err := w.cluster.Leased(ctx, func(ctx context.Context) error {
-		_, err := objstore.PutAny(ctx, w.store, names, notesFormat.Seal(batch.payload))
-		return err
-	})
-	if err != nil {
+	if err := w.cluster.PutNote(ctx, w.store, batch.newest, notesFormat.Seal(batch.payload)); err != nil {
 		return err
 	}
 	// A node that has rolled forward meanwhile may have listed before the PUT.

@@ -1,0 +1,116 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/chain"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+func (c *Cluster) newKeysChain() *chain.Writer {
+	return chain.NewWriter(chain.Config{
+		Store:    c.store,
+		Kind:     chain.Keys(c.identity.Epoch),
+		Revision: func() uint64 { return uint64(c.Seen()) },
+		Register: c.registerChain,
+	})
+}
+
+// KeepKeysChain is KeepChain for the chain of this node's notes.
+func (c *Cluster) KeepKeysChain(ctx context.Context) {
+	if c.Level() == level.Newest {
+		c.keepChain(ctx, c.keysChain)
+	}
+}
+
+// PutNote is PutSegment for a note of commits, of which none is above a revision.
+func (c *Cluster) PutNote(ctx context.Context, store objstore.Store, newest catalog.Revision, data []byte) error {
+	name := c.keysChain.NoteName(uint64(newest))
+	err := c.keysChain.Put(ctx, name, func(ctx context.Context) error {
+		return c.Leased(ctx, func(ctx context.Context) error {
+			_, err := objstore.CreateAny(ctx, store, segment.CopyNames(name), data)
+			return err
+		})
+	})
+	return c.stopIfFenced(ctx, err)
+}
+
+// SearchKeys finds every note of an era, or of a later one, that counted as stored before the call and is not swept.
+func (c *Cluster) SearchKeys(ctx context.Context, store objstore.Store, era Era) (chain.Found, error) {
+	var links, notes []objstore.Object
+	listings, listing := errgroup.WithContext(ctx)
+	listings.Go(func() (err error) {
+		links, err = c.ListFreshChains(listing, store, NoObjects)
+		return err
+	})
+	listings.Go(func() (err error) {
+		notes, err = listNotes(listing, store)
+		return err
+	})
+	if err := listings.Wait(); err != nil {
+		return chain.Found{}, err
+	}
+
+	found, err := chain.Walk{Store: store, Kind: chain.Keys(era.Epoch()), From: uint64(era.begun()), Listed: slices.Concat(links, notes)}.Search(ctx)
+	found.Segments = append(found.Segments, notes...)
+	return found, err
+}
+
+// FenceKeys returns once no node of an epoch before own can count a note as stored that is not
+// among the results, unless the transcript has its commits. It must follow BeginEpoch.
+func FenceKeys(ctx context.Context, store objstore.Store, own uint16) (all chain.Found, _ error) {
+	links, err := ListChains(ctx, store, NoObjects)
+	if err != nil {
+		return all, err
+	}
+	all.Segments, err = listNotes(ctx, store)
+	if err != nil {
+		return all, err
+	}
+	listed := slices.Concat(links, all.Segments)
+	for epoch := range own {
+		found, err := chain.Walk{Store: store, Kind: chain.Keys(epoch), Listed: listed}.Fence(ctx)
+		if err != nil {
+			return all, err
+		}
+		all.Segments = append(all.Segments, found.Segments...)
+		all.Unreadable = append(all.Unreadable, found.Unreadable...)
+	}
+	return all, nil
+}
+
+func listNotes(ctx context.Context, store objstore.Store) (listed []objstore.Object, _ error) {
+	for object, err := range store.List(ctx, chain.NoteFolder) {
+		if err != nil {
+			return nil, err
+		}
+		if !chain.IsFence(object) {
+			listed = append(listed, object)
+		}
+	}
+	return listed, nil
+}
+
+// SweepKeys deletes some listed notes, whose ceilings the transcript has reached at a revision, and the links that are spent with them.
+func (c *Cluster) SweepKeys(ctx context.Context, store objstore.Store, through catalog.Revision, notes []string) error {
+	links, err := listChains(ctx, store, NoObjects)
+	if err != nil {
+		return err
+	}
+	spent := slices.Concat(notes, chain.SpentKeys(links, c.identity.Epoch, uint64(through)))
+	if len(spent) == 0 {
+		return nil
+	}
+	// This needs what a first link does. A restore must begin after the listings, a catalog that
+	// lacks the notes' commits must be refused, and so must a listing that lacks the links that stay.
+	if err := c.registerChain(ctx); err != nil {
+		return err
+	}
+	return store.Delete(ctx, spent...)
+}
