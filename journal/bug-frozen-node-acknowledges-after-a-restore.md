@@ -34,7 +34,7 @@ Both assumptions are now measured, off the path of a write.
 
 **Cost.** Two PUTs as a node starts, and a round trip or two more for the acknowledgements of its first 3 s. With a store that dates the start, or refuses `probes/`, that lasts. A restore makes 256 more GETs within its wait.
 
-**What remains.** A server over 6 s behind that answers none of those GETs, or falls behind after them: `TestAFrozenNodesPutDoesNotCountThoughAStoreServerIsTenSecondsBehind`.
+**What remained,** until [chains](chains.md) closed it. A server over 6 s behind that answers none of those GETs, or falls behind after them: `TestAFrozenNodesPutDoesNotCountThoughAStoreServerIsTenSecondsBehind`.
 The node then sees just what it would without a freeze, and the restore just what it would of a sound store.
 
 **What the trial broke.** Nodes made it in a restored cluster that was still read-only, and so changed its bucket. `TestABackupFromBeforeAMergeAndASweepIsRolledForward` showed that on a busy machine. It now waits until the restore is accepted.

@@ -19,6 +19,15 @@ import (
 
 // searchNotes returns the notes of an era and of later ones, even if a stale listing hides them.
 func (r roller) searchNotes(ctx context.Context, era cluster.Era) ([]objstore.Object, error) {
+	// Notes add only to groups that the catalog has.
+	anyHead := groupstore.HeadKeys
+	anyHead.KeysOnly = true
+	anyHead.Limit = 1
+	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, anyHead)
+	if err != nil || len(view.Ranges[0]) == 0 {
+		return nil, err
+	}
+
 	found, err := r.cluster.SearchKeys(ctx, r.store, era)
 	if err != nil {
 		return nil, fmt.Errorf("asking for the newest commits by name: %w", err)

@@ -17,15 +17,21 @@ import (
 
 var notedPartition = groupstore.Partition{Topic: topic.ID{1}}
 
-// commitOffset does for group "g" what its coordinator would.
-func (s *scene) commitOffset(c *cluster.Cluster, at int64) {
-	era := must(c.Era(s.ctx))
+// saveOffset commits for group "g" in the catalog alone.
+func (s *scene) saveOffset(c *cluster.Cluster, at int64) *groupstore.Group {
 	group := must(groupstore.Read(s.ctx, c.Catalog(), "g"))
 	must(0, group.Offsets.Set(notedPartition, groupstore.Offset{At: at}))
 	must(group.Save(nil, 0, func(w groupstore.Write) (catalog.Revision, error) {
 		result, err := c.Commit(s.ctx, cluster.NoObjects, catalog.Txn{If: w.If, Then: w.Then})
 		return result.Revision, err
 	}))
+	return group
+}
+
+// commitOffset does for group "g" what its coordinator would.
+func (s *scene) commitOffset(c *cluster.Cluster, at int64) {
+	era := must(c.Era(s.ctx))
+	group := s.saveOffset(c, at)
 	notes := groupstore.NewNoteWriter(c, s.store)
 	go notes.Run(s.ctx)
 	<-notes.Add(group.Note(era, map[groupstore.Partition]bool{notedPartition: true}))

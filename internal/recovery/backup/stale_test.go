@@ -13,7 +13,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
 )
@@ -114,11 +113,7 @@ func TestAStaleListingHidesNoWriterWhoseListedLinksAreSwept(t *testing.T) {
 		if _, err := c.startOn(old, stale); err != nil {
 			must(c.startOn(old, c.store))
 		}
-		var verdict error
-		if newest := must(old.Read(c.ctx, catalog.Latest, c.band.NewestEntry())).First(0); string(newest.Value) != string(c.tip.Encode()) {
-			verdict = fmt.Errorf("the band ends with %q, and not with the claim for position %d", newest.Key, c.tip.Position)
-		}
-		knownbug.Shows(t, verdict)
+		c.wantTip(old)
 	})
 }
 
@@ -132,6 +127,21 @@ func TestAStaleListingHidesNoConfirmedChange(t *testing.T) {
 			s.change(n.member)
 			must(n.step(s.ctx))
 		}
+		if _, err := s.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("the old catalog passes: %v", err)
+		}
+	})
+}
+
+// A group's first commit has no note, and any other's may have failed.
+func TestAStaleListingHidesNoCommitThatOnlyAnImageHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		old, stale := catalogtest.Copy(t, s.catalog), s.listingAsOfNow()
+		s.saveOffset(n.member, 10)
+		must(n.step(s.ctx))
 		if _, err := s.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
 			t.Errorf("the old catalog passes: %v", err)
 		}

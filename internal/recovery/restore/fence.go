@@ -34,15 +34,15 @@ func fenceWriters(ctx context.Context, cfg Config, store *rememberingStore, hori
 	return nil
 }
 
-// fenceKeys is fenceWriters for the notes of commits, in all epochs before the restore's own.
+// fenceKeys is fenceWriters for the notes of commits and the images of keys, in all epochs before the restore's own.
 func fenceKeys(ctx context.Context, cfg Config, store *rememberingStore, own uint16) error {
 	found, err := cluster.FenceKeys(ctx, cfg.Store, own)
 	if err != nil {
-		return fmt.Errorf("fencing the old cluster's commits: %w", err)
+		return fmt.Errorf("fencing the old cluster's commits and changes: %w", err)
 	}
 	if len(found.Unreadable) > 0 {
-		cfg.Logger.Warn("some old nodes' commits are fenced only by their leases, since their links are damaged", "error", fmt.Sprintf("%.1000v", errors.Join(found.Unreadable...)))
+		cfg.Logger.Warn("some old nodes' commits and changes are fenced only by their leases, since their links are damaged", "error", fmt.Sprintf("%.1000v", errors.Join(found.Unreadable...)))
 	}
-	store.remember(found.Segments)
+	store.remember(append(found.Segments, found.Images...))
 	return nil
 }

@@ -2,19 +2,21 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// frozenAtPut returns a store whose first PUT into a folder waits for a restore, during which no time passes for the
+// frozenAtPut returns a store whose first PUT of keys into a folder waits for a restore, during which no time passes for the
 // node. The PUT is then dated by a server that is ten seconds behind, so the lease holds. adopt moves the world on.
 func (w *world) frozenAtPut(folder string) (_ objstore.Store, adopt func()) {
 	restored := catalog.NewMemory()
@@ -23,7 +25,7 @@ func (w *world) frozenAtPut(folder string) (_ objstore.Store, adopt func()) {
 	thawed := make(chan struct{})
 	store := objstore.NewFaulty(w.Store, 1)
 	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-		if call.Op != objstore.OpPut || !strings.HasPrefix(call.Name, folder) {
+		if call.Op != objstore.OpPut || !strings.HasPrefix(call.Name, folder) || strings.HasSuffix(call.Name, ".entries") {
 			return do()
 		}
 		select {
@@ -71,6 +73,25 @@ func TestAFrozenNodeConfirmsNoCommitThatARestoreHasMissed(t *testing.T) {
 		if at := w.offsetOf("g"); confirmed && at != 0 {
 			t.Errorf("a rewind was confirmed, and the group is at %d", at)
 		}
+	})
+}
+
+func TestAFrozenNodeConfirmsNoChangeThatARestoreHasMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		store, adopt := w.frozenAtPut(backup.Folder)
+		recorder := backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: store, Cluster: w.Cluster, Logger: quiet})
+		w.Create("late", 1)
+		err := recorder.Record(w.ctx)
+		adopt()
+		if err == nil && w.Topics.Current().ByName("late") == nil {
+			t.Error("the restore lacks a topic that was confirmed")
+		}
+		if !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("the node does not stop, but gets %v", err)
+		}
+		// The fences among the images are no damage.
+		w.restore()
 	})
 }
 

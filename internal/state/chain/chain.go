@@ -18,12 +18,13 @@
 // Nothing is covered across generations, or beyond a chain's life. So the sweep, which deletes only below
 // the horizon, takes away no cover from a segment that could still be committed. It never deletes a fence.
 //
-// Notes of commits have chains too, with revisions for generations. See keys.go.
+// Notes of commits and images of keys have chains too, with revisions for generations. See keys.go and images.go.
 //
 // test/model checks these rules. See journal/chains.md for the simpler ones that fail.
 package chain
 
 import (
+	"bytes"
 	"fmt"
 	"path"
 	"regexp"
@@ -139,9 +140,10 @@ func parseLink(object string) (_ linkName, ok bool) {
 
 // A link names segments that no earlier one covers.
 type link struct {
-	// Generation is at least that of each of its segments, and of the link before.
-	Generation uint64  `json:"generation"`
-	Segments   []place `json:"segments"`
+	// Generation is at least that of each of its segments and images, and of the link before.
+	Generation uint64   `json:"generation"`
+	Segments   []place  `json:"segments"`
+	Images     []*image `json:"images,omitempty"`
 }
 
 var linkFormat = envelope.Format{Tag: "LK", Version: 1}
@@ -155,6 +157,9 @@ func decodeLink(data []byte) (l link, _ error) {
 // or link, so a listing tells it apart. It is not empty, so a segment that has lost all its bytes is none.
 var fence = envelope.Format{Tag: "FN", Version: 1}.Seal(nil)
 
+// IsFenceContent tells a fence from an object that damage has left with the same size.
+func IsFenceContent(data []byte) bool { return bytes.Equal(data, fence) }
+
 // IsFence reports whether an object only keeps an old writer from using its name. It must never be deleted.
 func IsFence(object objstore.Object) bool {
 	if object.Size != int64(len(fence)) {
@@ -162,5 +167,5 @@ func IsFence(object objstore.Object) bool {
 	}
 	_, _, isNumbered := parseSegment(object.Name)
 	folder := path.Dir(object.Name) + "/"
-	return isNumbered || folder == Folder || folder == keysFolder
+	return isNumbered || folder == Folder || folder == keysFolder || folder == ImageFolder
 }

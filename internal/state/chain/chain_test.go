@@ -322,11 +322,13 @@ func TestTheStoredFormsNeverChange(t *testing.T) {
 func FuzzAnyLinkEndsAWalk(f *testing.F) {
 	f.Add([]byte(`{"generation":100,"segments":[{"generation":100,"number":1}]}`))
 	f.Add([]byte(`{"generation":4294967295,"segments":[{"generation":100,"number":18446744073709551615}]}`))
+	f.Add([]byte(`{"generation":100,"images":[null,{"revision":1,"names":["log/a"]}]}`))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		s := newScene(t, 1)
 		must(0, s.bucket.Put(t.Context(), identity{birth: 100}.firstLink().copies()[0], linkFormat.Seal(payload)))
 		if found := must(s.walk(s.bucket.Objects("")).Search(t.Context())); len(found.Segments) > 0 {
 			t.Errorf("found %v", found.Segments)
 		}
+		must(s.walk(s.bucket.Objects("")).Fence(t.Context()))
 	})
 }

@@ -35,7 +35,7 @@ type Kind struct {
 	epoch  uint16
 }
 
-// Keys returns the Kind for notes of commits. Each epoch has its own, since a restore begins the revisions again.
+// Keys returns the Kind for notes of commits and images of keys. Each epoch has its own, since a restore begins the revisions again.
 func Keys(epoch uint16) Kind { return Kind{ofKeys: true, epoch: epoch} }
 
 func (k Kind) life() uint64 {

@@ -3,7 +3,9 @@ package chain
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -191,6 +193,48 @@ func TestARestoreHasEveryNoteThatCountsUnderAllFaults(t *testing.T) {
 	}
 }
 
+func TestARestoreHasEveryImageThatCountsUnderAllFaults(t *testing.T) {
+	var total atomic.Int64
+	for seed := range uint64(100) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newKeysScene(t, seed)
+			s.link.SetFaults(objstore.Faults{FailBefore: 0.1, FailAfter: 0.1, LandLate: 0.1, MaxDelay: time.Second, MaxLate: 5 * time.Second})
+			random := rand.New(rand.NewPCG(seed, 0))
+			var puts sync.WaitGroup
+			var counted sync.Map
+			var restored []objstore.Object
+			for i := range 30 {
+				revision := s.revision.Add(1)
+				names := []string{fmt.Sprint(ImageFolder, revision), fmt.Sprint(ImageFolder, revision, "_1")}
+				chosen := names[random.IntN(2)]
+				puts.Go(func() {
+					create := func(ctx context.Context) error { return objstore.Create(ctx, s.link, chosen, []byte("some changes")) }
+					if s.PutImage(t.Context(), revision, names, create) == nil {
+						counted.Store(chosen, revision)
+					}
+				})
+				time.Sleep(time.Duration(random.IntN(800)) * time.Millisecond)
+				if i == 10 {
+					s.sweep(5)
+				} else if i == 20 {
+					s.restore()
+					restored = slices.DeleteFunc(s.bucket.Objects(ImageFolder), IsFence)
+				}
+			}
+			puts.Wait()
+			for name, revision := range counted.Range {
+				total.Add(1)
+				if revision.(uint64) > s.through && !slices.ContainsFunc(restored, func(o objstore.Object) bool { return o.Name == name }) {
+					t.Errorf("seed %d: %s counts, and the restore lacks it", seed, name)
+				}
+			}
+		})
+	}
+	if total.Load() < 500 {
+		t.Errorf("only %d images counted", total.Load())
+	}
+}
+
 // search returns what a walk finds from the oldest link alone.
 func (s *keysScene) search(ctx context.Context) Found {
 	var oldest objstore.Object
@@ -227,5 +271,7 @@ func TestTheStoredFormsOfKeysNeverChange(t *testing.T) {
 		Keys(sceneEpoch).noteName(0xabc, own.Segments[0]),
 		identity{kind: Keys(sceneEpoch), birth: 0x20, token: 0xabc}.firstLink().next(own).copies()[7],
 	}
+	own.Images = []*image{{Revision: 0x2b, Names: []string{ImageFolder + "a", ImageFolder + "b"}}}
+	golden.Equal(t, "keys-link.golden", linkFormat.Marshal(own))
 	golden.Equal(t, "keys-names.golden", []byte(strings.Join(names, "\n")+"\n"))
 }

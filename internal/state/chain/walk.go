@@ -1,12 +1,12 @@
 package chain
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +38,8 @@ type Walk struct {
 type Found struct {
 	// Segments are those that were not listed, or else the notes.
 	Segments []objstore.Object
+	// Images are those that were not listed. Only Fence looks for them.
+	Images []objstore.Object
 	// Unreadable has an error for each link of which no copy is sound. Its chain may go on unseen.
 	Unreadable []error
 }
@@ -45,26 +47,37 @@ type Found struct {
 // Search finds every segment that counted as stored before the call, provided that some link of its
 // chain is listed that the sweep has not passed. It writes nothing.
 func (w Walk) Search(ctx context.Context) (Found, error) {
-	return w.run(ctx, func(ctx context.Context, name string) ([]byte, error) {
+	r := w.newWalker(func(ctx context.Context, name string) ([]byte, error) {
 		return w.Store.Get(ctx, name, objstore.Whole)
 	})
+	err := r.run(ctx)
+	return r.found, err
 }
 
 // Fence is Search that also takes each name which it finds free. If the listings began after the
 // restore's end marks were stored, no segment that it has not seen can ever count.
 func (w Walk) Fence(ctx context.Context) (Found, error) {
-	return w.run(ctx, func(ctx context.Context, name string) ([]byte, error) {
+	r := w.newWalker(func(ctx context.Context, name string) ([]byte, error) {
 		err := objstore.Create(ctx, w.Store, name, fence)
 		if !errors.Is(err, objstore.ErrExists) {
 			return fence, err
 		}
 		data, err := w.Store.Get(ctx, name, objstore.Whole)
+		// A restore asks again for a note or an image that the store hides, and in the end can do without it.
+		if errors.Is(err, objstore.ErrNotFound) && w.Kind.ofKeys && !strings.HasPrefix(name, Folder) {
+			return nil, nil
+		}
 		if errors.Is(err, objstore.ErrNotFound) {
 			// This is not wrapped, since the name is not known to be taken for good.
 			return nil, fmt.Errorf("the store refuses to create %s, and yet does not have it", name)
 		}
 		return data, err
 	})
+	if err := r.run(ctx); err != nil {
+		return Found{}, err
+	}
+	err := r.followImages(objstore.Foreground(ctx), r.images)
+	return r.found, err
 }
 
 // A probe returns what a name holds, or objstore.ErrNotFound.
@@ -76,9 +89,11 @@ type walker struct {
 	probe    probe
 	requests *semaphore.Weighted
 	fenced   map[string]bool // the listed fences
+	stored   map[string]bool // all else that is listed
 
-	mu    sync.Mutex
-	found Found
+	mu     sync.Mutex
+	found  Found
+	images []*image // that the links have
 }
 
 // A listing is what was listed of one chain.
@@ -146,16 +161,22 @@ func (k Kind) spent(listed []objstore.Object, horizon uint64) (objects []string)
 	return objects
 }
 
-func (w Walk) run(ctx context.Context, probe probe) (Found, error) {
-	r := &walker{Walk: w, probe: probe, requests: semaphore.NewWeighted(maxParallelRequests), fenced: map[string]bool{}}
+func (w Walk) newWalker(probe probe) *walker {
+	r := &walker{Walk: w, probe: probe, requests: semaphore.NewWeighted(maxParallelRequests), fenced: map[string]bool{}, stored: map[string]bool{}}
 	for _, object := range w.Listed {
 		if IsFence(object) {
 			r.fenced[object.Name] = true
+		} else {
+			r.stored[object.Name] = true
 		}
 	}
+	return r
+}
+
+func (r *walker) run(ctx context.Context) error {
 	chains, ctx := errgroup.WithContext(objstore.Foreground(ctx))
 	chains.SetLimit(maxParallelChains)
-	for token, l := range listChains(w.Kind, w.Listed) {
+	for token, l := range listChains(r.Kind, r.Listed) {
 		chains.Go(func() error {
 			// The links come first. Once the next is fenced, only segments can cover segments.
 			linked, err := r.followLinks(ctx, l)
@@ -165,8 +186,7 @@ func (w Walk) run(ctx context.Context, probe probe) (Found, error) {
 			return r.followSegments(ctx, token, l.segments, linked)
 		})
 	}
-	err := chains.Wait()
-	return r.found, err
+	return chains.Wait()
 }
 
 // followLinks returns the segments that a chain's links name.
@@ -206,6 +226,9 @@ func (r *walker) followLink(ctx context.Context, l *listing, name linkName, copi
 			return nil, err
 		}
 		linked = append(linked, content.Segments...)
+		r.mu.Lock()
+		r.images = append(r.images, content.Images...)
+		r.mu.Unlock()
 
 		name = name.next(content)
 		if _, isListed := l.links[name]; isListed {
@@ -301,7 +324,7 @@ func (r *walker) probeAll(ctx context.Context, names []string) (present []objsto
 			data, err := r.probe(probing, name)
 			if errors.Is(err, objstore.ErrNotFound) {
 				return nil
-			} else if err != nil || bytes.Equal(data, fence) {
+			} else if err != nil || IsFenceContent(data) {
 				return err
 			}
 			mu.Lock()

@@ -58,8 +58,9 @@ type sequence struct {
 
 	nextLink linkName
 	// pending is the link under that name. It never changes, since an attempt that failed may have stored it.
-	pending *link
-	wanted  []place // for the link after that
+	pending      *link
+	wanted       []place  // for the link after that
+	wantedImages []*image // likewise
 
 	changed chan struct{} // closed when there are new anchors
 }
@@ -236,6 +237,9 @@ func (w *Writer) linkUntil(ctx context.Context, s *sequence, done func() bool) e
 
 		s.nextLink = name.next(content)
 		s.pending = nil
+		for _, im := range content.Images {
+			im.linked = true
+		}
 		s.addAnchors(content.Segments...)
 	}
 	return ctx.Err()
@@ -284,11 +288,15 @@ func (s *sequence) coverOrWant(q place) bool {
 // draftLink returns the content of the next link, which is fixed from then on.
 func (s *sequence) draftLink() link {
 	if s.pending == nil {
-		s.pending = &link{Generation: s.nextLink.after, Segments: s.wanted}
+		s.pending = &link{Generation: s.nextLink.after, Segments: s.wanted, Images: s.wantedImages}
 		for _, p := range s.wanted {
 			s.pending.Generation = max(s.pending.Generation, p.Generation)
 		}
+		for _, im := range s.wantedImages {
+			s.pending.Generation = max(s.pending.Generation, im.Revision)
+		}
 		s.wanted = nil
+		s.wantedImages = nil
 	}
 	return *s.pending
 }

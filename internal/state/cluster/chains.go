@@ -16,8 +16,8 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// The lease rests on the store's clock if the node's own has stood still. Segments have a
-// second guard that needs neither: see package chain.
+// The lease rests on the store's clock if the node's own has stood still. Segments, notes and images of keys
+// have a second guard that needs neither: see package chain.
 
 const (
 	// renewChainEvery is far less than the half of a chain's life that is left when it falls due.
@@ -175,5 +175,12 @@ func (c *Cluster) SpentLinks(ctx context.Context, store objstore.Store, horizon 
 	if err != nil {
 		return nil, err
 	}
-	return append(chain.Spent(listed, uint32(horizon)), c.spentNumbers(listed)...), nil
+	spent := chain.Spent(listed, uint32(horizon))
+	// A stale listing may have only these, so a roll-forward must refuse one from before the links that stay.
+	if len(spent) > 0 {
+		if err := c.registerChain(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return append(spent, c.spentNumbers(listed)...), nil
 }

@@ -22,7 +22,7 @@ func (c *Cluster) newKeysChain() *chain.Writer {
 	})
 }
 
-// KeepKeysChain is KeepChain for the chain of this node's notes.
+// KeepKeysChain is KeepChain for the chain of this node's notes and images.
 func (c *Cluster) KeepKeysChain(ctx context.Context) {
 	if c.Level() == level.Newest {
 		c.keepChain(ctx, c.keysChain)
@@ -41,6 +41,16 @@ func (c *Cluster) PutNote(ctx context.Context, store objstore.Store, newest cata
 	return c.stopIfFenced(ctx, err)
 }
 
+// PutImage calls create, which must store an image of keys with objstore.CreateAny, under some of the names.
+// It returns nil only if any restore will find the image, whatever the clocks do.
+func (c *Cluster) PutImage(ctx context.Context, revision catalog.Revision, names []string, create func(context.Context) error) error {
+	// The backup before an upgrade must leave nothing that the earlier release does not know.
+	if c.Level() < level.Newest {
+		return create(ctx)
+	}
+	return c.stopIfFenced(ctx, c.keysChain.PutImage(ctx, uint64(revision), names, create))
+}
+
 // SearchKeys finds every note of an era, or of a later one, that counted as stored before the call and is not swept.
 func (c *Cluster) SearchKeys(ctx context.Context, store objstore.Store, era Era) (chain.Found, error) {
 	var links, notes []objstore.Object
@@ -50,7 +60,7 @@ func (c *Cluster) SearchKeys(ctx context.Context, store objstore.Store, era Era)
 		return err
 	})
 	listings.Go(func() (err error) {
-		notes, err = listNotes(listing, store)
+		notes, err = listFolder(listing, store, chain.NoteFolder)
 		return err
 	})
 	if err := listings.Wait(); err != nil {
@@ -62,31 +72,39 @@ func (c *Cluster) SearchKeys(ctx context.Context, store objstore.Store, era Era)
 	return found, err
 }
 
-// FenceKeys returns once no node of an epoch before own can count a note as stored that is not
-// among the results, unless the transcript has its commits. It must follow BeginEpoch.
+// FenceKeys returns once no node of an epoch before own can count a note or an image as stored that is
+// not among the results, unless an image that is there has overtaken it. It must follow BeginEpoch.
 func FenceKeys(ctx context.Context, store objstore.Store, own uint16) (all chain.Found, _ error) {
 	links, err := ListChains(ctx, store, NoObjects)
 	if err != nil {
 		return all, err
 	}
-	all.Segments, err = listNotes(ctx, store)
+	notes, err := listFolder(ctx, store, chain.NoteFolder)
 	if err != nil {
 		return all, err
 	}
-	listed := slices.Concat(links, all.Segments)
+	images, err := listFolder(ctx, store, chain.ImageFolder)
+	if err != nil {
+		return all, err
+	}
+
+	all = chain.Found{Segments: notes, Images: images}
+	listed := slices.Concat(links, notes, images)
 	for epoch := range own {
 		found, err := chain.Walk{Store: store, Kind: chain.Keys(epoch), Listed: listed}.Fence(ctx)
 		if err != nil {
 			return all, err
 		}
 		all.Segments = append(all.Segments, found.Segments...)
+		all.Images = append(all.Images, found.Images...)
 		all.Unreadable = append(all.Unreadable, found.Unreadable...)
 	}
 	return all, nil
 }
 
-func listNotes(ctx context.Context, store objstore.Store) (listed []objstore.Object, _ error) {
-	for object, err := range store.List(ctx, chain.NoteFolder) {
+// listFolder leaves out the fences.
+func listFolder(ctx context.Context, store objstore.Store, folder string) (listed []objstore.Object, _ error) {
+	for object, err := range store.List(ctx, folder) {
 		if err != nil {
 			return nil, err
 		}
@@ -97,13 +115,14 @@ func listNotes(ctx context.Context, store objstore.Store) (listed []objstore.Obj
 	return listed, nil
 }
 
-// SweepKeys deletes some listed notes, whose ceilings the transcript has reached at a revision, and the links that are spent with them.
+// SweepKeys deletes some listed notes, whose ceilings the transcript has reached at a revision.
+// It deletes the spent links and numbered stamps too, since those grow with the transcript even if no sweep runs.
 func (c *Cluster) SweepKeys(ctx context.Context, store objstore.Store, through catalog.Revision, notes []string) error {
 	links, err := listChains(ctx, store, NoObjects)
 	if err != nil {
 		return err
 	}
-	spent := slices.Concat(notes, chain.SpentKeys(links, c.identity.Epoch, uint64(through)))
+	spent := slices.Concat(notes, chain.SpentKeys(links, c.identity.Epoch, uint64(through)), c.spentNumbers(links))
 	if len(spent) == 0 {
 		return nil
 	}

@@ -13,8 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // countsAfterARestore is the verdict on a PUT, during which the node is frozen and a restore lists the bucket.
@@ -33,14 +33,42 @@ func (s leaseScene) countsAfterARestore(put func(context.Context) error) error {
 
 // The server falls behind only once the restore has begun, or answers none of its requests.
 func TestAFrozenNodesPutDoesNotCountThoughAStoreServerIsTenSecondsBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newLeaseScene(t)
-		knownbug.Shows(t, s.countsAfterARestore(func(ctx context.Context) error {
-			s.beginRestore()
-			s.bucket.MoveClock(LeaseWait - 10*time.Second)
-			return s.link.Put(ctx, "log/late", nil)
-		}))
-	})
+	const image = chain.ImageFolder + "late"
+	for folder, put := range map[string]func(leaseScene) error{
+		chain.NoteFolder: func(s leaseScene) error { return s.PutNote(s.t.Context(), s.link, 100, []byte("some commits")) },
+		chain.ImageFolder: func(s leaseScene) error {
+			return s.PutImage(s.t.Context(), 100, []string{image}, func(ctx context.Context) error {
+				return s.Leased(ctx, func(ctx context.Context) error { return objstore.Create(ctx, s.link, image, []byte("some changes")) })
+			})
+		},
+	} {
+		// The node may be frozen before its link lands, or after.
+		for _, linkIsLate := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newLeaseScene(t)
+				succeeded(0, s.keysChain.Renew(t.Context()))
+				succeeded(0, s.put())
+				thawed := make(chan struct{})
+				s.link.SetFaults(objstore.Faults{})
+				s.link.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+					if strings.HasPrefix(call.Name, folder) || linkIsLate && strings.HasPrefix(call.Name, chain.Folder) {
+						<-thawed
+					}
+					return do()
+				})
+				outcome := make(chan error)
+				go func() { outcome <- put(s) }()
+				synctest.Wait()
+
+				succeeded(FenceKeys(t.Context(), s.bucket, s.beginRestore().Identity().Epoch))
+				s.bucket.MoveClock(LeaseWait - 10*time.Second)
+				close(thawed)
+				if err := <-outcome; !errors.Is(err, ErrMismatch) {
+					t.Errorf("an object in %s that the restore has missed gets %v", folder, err)
+				}
+			})
+		}
+	}
 }
 
 func TestARestoreWaitsOutAFrozenNodesLeaseOnAStoreServerThatIsBehind(t *testing.T) {

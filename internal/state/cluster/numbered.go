@@ -30,7 +30,8 @@ const (
 
 	// keptNumbers is how far a catalog may be rolled back and still find the next number. An
 	// older one is left to the listings, which would have to be stale by all those stamps.
-	keptNumbers = 32
+	// A busy cluster takes 200 s for them, and they fit one page of a listing.
+	keptNumbers = 512
 	// numberedTries keeps the work linear when all nodes start at once.
 	numberedTries = 3
 )
