@@ -56,6 +56,11 @@ type Chain struct {
 	// Stale replaces the restore by a roll-forward, whose listings show nothing but the first link.
 	Stale bool
 
+	// Keys makes the segments notes. A generation is then a ceiling on revisions, and the horizon is the first revision that the transcript lacks.
+	Keys bool
+	// Images goes with Keys. It makes them images, which have no numbers, so that none covers another.
+	Images bool
+
 	Without Rule
 }
 
@@ -76,6 +81,7 @@ func (m Chain) places() int {
 
 type segment struct {
 	generation    int8
+	revision      int8   // of a note's commits
 	late          int8   // 1 for the name of a late claim
 	stored, heard places // which have it now, and which the writer knows to have taken it
 	counts        bool
@@ -119,7 +125,8 @@ type chainState struct {
 	segments       [maxSegments]segment
 	links          [maxLinks]link
 	horizon        int8
-	mayJudge       bool // the old sweep has checked for a restore, and has yet to list
+	shown          [maxLinks]bool // what a stale listing of a chain of keys has
+	mayJudge       bool           // the old sweep has checked for a restore, and has yet to list
 
 	fences     [maxSegments][generations][2]places
 	linkFences [maxLinks]bool
@@ -140,6 +147,9 @@ func (m Chain) Search() Result {
 		if m.Sweep {
 			m.sweepSteps(s, next)
 		}
+		if m.Keys && m.Stale {
+			next("the listing catches up", 0, (*chainState).refreshListing)
+		}
 	}, m.check)
 }
 
@@ -148,6 +158,9 @@ func (m Chain) check(s *chainState) error {
 		owed := g.acknowledged && !g.folded
 		if m.Stale {
 			owed = s.walk.owed[n]
+		}
+		if m.Keys {
+			owed = m.owesNote(s, n)
 		}
 		if s.walk.stage == done && owed && !s.walk.found[n] {
 			return fmt.Errorf("segment %d is acknowledged, and the walk has missed it", n)
@@ -158,6 +171,9 @@ func (m Chain) check(s *chainState) error {
 
 // follows reports whether a segment of one generation covers the next number in another.
 func (m Chain) follows(earlier, later int8) bool {
+	if m.Images {
+		return false
+	}
 	return later == earlier || later == earlier+1 && !m.keeps(SameGeneration)
 }
 
@@ -180,6 +196,10 @@ func (m Chain) nameSteps(s *chainState, next step[chainState]) {
 	for generation := range m.Generations {
 		if generation > life && m.keeps(Life) {
 			break
+		}
+		if m.Keys {
+			m.nameNoteSteps(int8(generation), next)
+			continue
 		}
 		for late := range int8(2) {
 			if late == 1 && !m.Late {
@@ -205,7 +225,7 @@ func (m Chain) segmentSteps(s *chainState, next step[chainState]) {
 		if bits.OnesCount8(uint8(g.heard)) >= quorum && m.isCovered(s, n) {
 			next("the writer counts segment", n, func(s *chainState) { s.segments[n].counts = true })
 		}
-		if g.counts && g.generation >= s.horizon {
+		if g.counts && g.generation >= s.horizon && !m.Keys {
 			next("the old catalog commits segment", n, func(s *chainState) { s.segments[n].acknowledged = true })
 		}
 	}
@@ -246,7 +266,12 @@ func (m Chain) linkSteps(s *chainState, next step[chainState]) {
 			})
 		}
 		if k == 0 && l.heard && (!s.walk.endMarks || !m.keeps(LookAfterLink)) {
-			next("the writer finds no end mark after link", k, func(s *chainState) { s.links[k].counts = true })
+			next("the writer finds no end mark after link", k, func(s *chainState) {
+				s.links[k].counts = true
+				if m.Keys && m.Stale {
+					s.refreshListing()
+				}
+			})
 		}
 	}
 }
@@ -270,6 +295,10 @@ func (m Chain) isSpent(s *chainState, k int, horizon int8, listed func(int) bool
 }
 
 func (m Chain) sweepSteps(s *chainState, next step[chainState]) {
+	// A roll-forward holds up all stamps, and so the transcript and its sweep.
+	if m.Keys && m.Stale && s.walk.stage != idle {
+		return
+	}
 	if s.horizon < generations-1 {
 		next("the old horizon rises to", int(s.horizon)+1, func(s *chainState) { s.horizon++ })
 	}
@@ -284,6 +313,9 @@ func (m Chain) sweepSteps(s *chainState, next step[chainState]) {
 					g.doomed = true
 					g.folded = g.acknowledged
 				}
+			}
+			if m.Keys && m.Stale && m.keeps(NumberBeforeSweep) {
+				s.refreshListing()
 			}
 			isStored := func(k int) bool { return s.links[k].stored }
 			for k := range s.links[:s.drafted] {

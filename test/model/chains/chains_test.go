@@ -13,12 +13,15 @@ import (
 var large = flag.Bool("large", false, "also run the large searches")
 
 var (
-	window  = Chain{Segments: 3, Links: 2, Generations: 1}
-	twins   = Chain{Segments: 2, Links: 1, Generations: 1, Twins: true, Late: true}
-	buckets = Chain{Segments: 2, Links: 1, Generations: 1, Buckets: true}
-	sweep   = Chain{Segments: 2, Links: 2, Generations: 3, Sweep: true}
-	stale   = Chain{Segments: 2, Links: 2, Generations: 2, Stale: true}
-	stamps  = Stamps{Stamps: 3}
+	window     = Chain{Segments: 3, Links: 2, Generations: 1}
+	twins      = Chain{Segments: 2, Links: 1, Generations: 1, Twins: true, Late: true}
+	buckets    = Chain{Segments: 2, Links: 1, Generations: 1, Buckets: true}
+	sweep      = Chain{Segments: 2, Links: 2, Generations: 3, Sweep: true}
+	stale      = Chain{Segments: 2, Links: 2, Generations: 2, Stale: true}
+	notes      = Chain{Segments: 2, Links: 2, Generations: 2, Sweep: true, Keys: true}
+	staleNotes = Chain{Segments: 2, Links: 2, Generations: 2, Sweep: true, Keys: true, Stale: true}
+	images     = Chain{Segments: 2, Links: 2, Generations: 2, Sweep: true, Keys: true, Images: true}
+	stamps     = Stamps{Stamps: 3}
 
 	// These have too many states to visit in passing, but a missing rule shows early.
 	threeSegments = Chain{Segments: 3, Links: 1, Generations: 2, Sweep: true}
@@ -38,6 +41,16 @@ func holds(t *testing.T, m model) {
 
 func TestNothingAcknowledgedIsMissedInAnyState(t *testing.T) {
 	for name, m := range map[string]model{"window": window, "twins": twins, "buckets": buckets, "sweep": sweep, "stale": stale, "stamps": stamps} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			holds(t, m)
+		})
+	}
+}
+
+func TestNoConfirmedCommitOrChangeIsMissedInAnyState(t *testing.T) {
+	tier.Slow(t)
+	for name, m := range map[string]model{"notes": notes, "stale notes": staleNotes, "images": images} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			holds(t, m)
@@ -80,6 +93,9 @@ func TestNoRuleCanBeLeftOut(t *testing.T) {
 		buckets:       {Quorum, EveryCopy},
 		sweep:         {Life, KeepFences, KeepLastLink, KeepLiveLinks},
 		stale:         {NextLink},
+		notes:         {Ceiling, Covered, KeepLastLink, KeepLiveLinks},
+		staleNotes:    {NumberBeforeSweep},
+		images:        {Covered, IfAbsent, NextLink},
 		threeSegments: {SameGeneration},
 		threeLinks:    {JudgeFirst},
 	} {

@@ -9,6 +9,9 @@ func (m Chain) walkSteps(s *chainState, next step[chainState]) {
 			s.walk.stage = linksListed
 			for k, l := range s.links {
 				s.walk.linkListed[k] = l.stored && (k == 0 || !m.Stale)
+				if m.Keys && m.Stale {
+					s.walk.linkListed[k] = s.shown[k]
+				}
 			}
 		})
 	case linksListed:
@@ -33,7 +36,10 @@ func (m Chain) beginSteps(s *chainState, next step[chainState]) {
 		}
 		next("a walk begins; of three buckets it would miss number", bucket, func(s *chainState) {
 			s.walk.stage = ended
-			s.walk.from = s.horizon
+			// A walk of keys does not know how far the transcript is.
+			if !m.Keys {
+				s.walk.from = s.horizon
+			}
 			s.walk.endMarks = m.keeps(EndMarksFirst) && !m.Stale
 			if m.Buckets {
 				s.walk.unreachable = 1 << bucket
