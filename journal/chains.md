@@ -127,6 +127,8 @@ The first three we found by argument, and the model confirms them. Most others w
 - **That every roll-forward may walk the chains of keys.** Those two round trips made the same compactor miss its first file again, at 31 s. A catalog without groups needs no notes, and skips the walk.
 - **That its size tells a fence among images too.** A test damages every image to seven bytes, and their names are still evidence. Unless all eight names have that size, a listing of images now reads them.
 - **That a restore should stop at a name which the store neither frees nor serves.** It has always waited for a hidden image, and then done without. It does so for images and notes that a link names, too.
+- **That one more registration at the start moves nothing else.** `TestCompactorThatIsHeardButCannotHearIsAvoided` then failed in 44 runs of 180. Without these chains it failed too, in 4 of 120, if the fault came at a random moment.
+  A catalog call that hung did not wake a node's health check, so its suspicion came after it had begun to doubt the catalog, and was never sent. Such a call now wakes it: none of 166 failed, and none of 144 at random moments.
 - **That an image of definitions could afford a look after its PUT.** A change already waits up to 150 ms in that test, so another 100 do not fit.
 
 ## What is left
