@@ -6,5 +6,4 @@ so they are kept in the history and are not in the tree. Apply one with `git che
 | Commits | What they do | Look at first |
 |---|---|---|
 | `391b6e78..55205dad` | No read from a rolled-back catalog that takes no writes. With 200 brokers in virtual time, writes return 10 s after the catalog, where they took 63. Blocks outlast a run. Doubts and lapses become one state machine, and what served an outside etcd goes | It overlaps later fixes of the knock and of a node's start. Five tests of doubts were changed |
-| `9dec7f9a..2c92ebe9` | Chains for notes and images, which close the two losses of commits. **It also fixes a loss of events that the tree still has:** the sweep deletes a writer's old links without numbering a stamp, so a stale listing can hide that writer from a roll-forward | The tests that look at the bucket's objects. One test of the lease was rewritten |
 | `391b6e78..da4aead6` | A commit compares the revision of the rights. A connection that is older than a re-created topic is refused once | That refusal fails one call of a healthy admin client, which Kafka would take. Three tests now demand it |

@@ -9,14 +9,24 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// Images are outside the chains, so only the wait for the leases keeps a restore from missing one.
 func TestNoChangeIsConfirmedThatARestoreHasMissed(t *testing.T) {
+	testChangesDuringARestore(t, func(store objstore.Store) objstore.Store { return store })
+}
+
+// A restore cannot fence a node whose links are lost, so only the wait for the leases keeps it from missing an image.
+func TestNoChangeIsConfirmedThatARestoreHasMissedThoughTheLinksAreLost(t *testing.T) {
+	testChangesDuringARestore(t, func(store objstore.Store) objstore.Store { return withoutFolder{store, chain.Folder} })
+}
+
+// testChangesDuringARestore gives the restore what view makes of the bucket.
+func testChangesDuringARestore(t *testing.T, view func(objstore.Store) objstore.Store) {
 	confirmed := 0
 	// The broker may notice the restore before it confirms, so this tries all phases of its lease.
 	for idle := time.Duration(0); idle < 5*time.Second; idle += 250 * time.Millisecond {
@@ -38,7 +48,7 @@ func TestNoChangeIsConfirmedThatARestoreHasMissed(t *testing.T) {
 			// The restore begins while the next image is on its way, and gets as far as it can without waiting.
 			var restoring sync.WaitGroup
 			begin := sync.OnceFunc(func() {
-				restoring.Go(func() { must(Run(t.Context(), Config{Catalog: restored, Store: store, Logger: quiet})) })
+				restoring.Go(func() { must(Run(t.Context(), Config{Catalog: restored, Store: view(store), Logger: quiet})) })
 			})
 			b.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
 				if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, backup.Folder) {
