@@ -5,7 +5,6 @@ package iceberg
 
 import (
 	"encoding/json"
-	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -35,47 +34,38 @@ func signerSetting(r *http.Request) string {
 
 // signRead runs for every read of a file, so it asks neither the catalog nor the store when all is well.
 func (h *handler) signRead(r *http.Request) (any, error) {
-	var request struct {
-		Method, URI, Region string
-		Headers             http.Header
-	}
-	if err := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxSignRequestBytes)).Decode(&request); err != nil {
-		return nil, badRequest(err)
-	}
-	address, err := url.Parse(request.URI)
-	if err != nil {
-		return nil, badRequest(err)
-	}
-	read := objstore.Read{Method: request.Method, URL: address, Header: request.Headers}
-
-	folder, err := h.folderOf(r, read)
-	if err != nil {
+	read, region, unparsed := parseSignRequest(r)
+	t, _, err := h.findKnown(r)
+	if err != nil || unparsed == nil && read.CheckIn(h.S3, snapshot.Folder(t.ID)) != nil {
 		// The table may have been loaded from a broker that knows of a newer topic.
-		if err := h.Topics.Sync(r.Context()); err != nil {
-			return nil, err
-		}
-		folder, err = h.folderOf(r, read)
-	}
-	if errors.Is(err, objstore.ErrNotARead) {
-		return nil, &failure{http.StatusForbidden, "ForbiddenException", err.Error()}
+		t, _, err = h.find(r)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if unparsed != nil {
+		return nil, badRequest(unparsed)
+	}
+	folder := snapshot.Folder(t.ID)
+	if err := read.CheckIn(h.S3, folder); err != nil {
+		return nil, &failure{http.StatusForbidden, "ForbiddenException", err.Error()}
 	}
 	keys, err := h.Lender.Lend(r.Context(), gate.CallerOf(r).Session.User(), folder)
 	if err != nil {
 		return nil, err
 	}
-	headers, err := read.Sign(r.Context(), keys, request.Region, h.now())
-	return object{"uri": request.URI, "headers": headers}, err
+	headers, err := read.Sign(r.Context(), keys, region, h.now())
+	return object{"uri": read.URL.String(), "headers": headers}, err
 }
 
-// folderOf returns the folder of the request's table, if the caller may read the table and read stays in that folder.
-func (h *handler) folderOf(r *http.Request, read objstore.Read) (string, error) {
-	t, _, err := h.findKnown(r)
-	if err != nil {
-		return "", err
+func parseSignRequest(r *http.Request) (_ objstore.Read, region string, _ error) {
+	var request struct {
+		Method, URI, Region string
+		Headers             http.Header
 	}
-	folder := snapshot.Folder(t.ID)
-	return folder, read.CheckIn(h.S3, folder)
+	if err := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxSignRequestBytes)).Decode(&request); err != nil {
+		return objstore.Read{}, "", err
+	}
+	address, err := url.Parse(request.URI)
+	return objstore.Read{Method: request.Method, URL: address, Header: request.Headers}, request.Region, err
 }
