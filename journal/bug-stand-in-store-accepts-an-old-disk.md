@@ -18,9 +18,7 @@ Only the last was built.
 
 **Cost.** A rename and an unsynced write for each PUT, which we have not measured. Whoever puts back catalog and store together must delete that file, or put it back too.
 
-**Still open** if the file goes back with the folder. A lone node then reads just what it would have before the PUT, and that must start. Several nodes could witness for each other, at a round trip for each PUT; that was not built.
-
-**Tests.** `TestNodeRefusesAnOlderCopyOfItsOwnDisk`, and `TestNodeRefusesAnOlderCopyOfItsWholeVolume`, which is expected to fail.
+**Tests.** `TestNodeRefusesAnOlderCopyOfItsOwnDisk`.
 
 ## A copy that an earlier release wrote
 
@@ -33,3 +31,22 @@ Only the last was built.
 **Tests.** `TestNodeRefusesACopyOfItsDiskThatAnEarlierReleaseWrote` and `TestNodeServesItsOwnDiskAfterAnEarlierReleaseHasHadIt`.
 
 **Cost.** One sync at each start.
+
+## The whole volume is put back
+
+The file then goes back with the folder. And a node that could not write the file only warned. That one now refuses to start, and fails a PUT that it cannot count.
+
+| Who else remembers the count | Verdict |
+|---|---|
+| Peers, from the answers that they pass on | Free, but a PUT that is sent to its owner passes nobody |
+| Every peer | A request to each for each PUT, and no node could start while any is down |
+| The next node, and no PUT is confirmed without it | One node's outage would stop the writes of two |
+| **The next node, before the PUT is confirmed, or as soon as it is back** | Chosen, and the only one built |
+
+The count goes into the next node's own outer file, so deleting those files still accepts a store that was put back on purpose.
+
+**Cost.** A round trip that concurrent PUTs share, which we have not measured. A next node that hangs costs 250 ms once. A node that starts while the next is down only reads existing objects.
+
+**What remains.** A lone node reads just what it would have before the PUT, and that must start. The same holds for two neighbours that go back together, or if the next node was away from the PUT until the put-back. That last case is the price of the third row's verdict.
+
+**Tests.** `TestNodeRefusesAnOlderCopyOfItsWholeVolume`, `TestNodeServesItsNewestVolumeOnceTheNextNodeIsBack` and `TestNodeRefusesToStartIfItCannotKeepCount`. `TestALoneNodeRefusesAnOlderCopyOfItsWholeVolume` is expected to fail.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -105,7 +104,7 @@ func (d *disk) refusalOf(c *creation) error {
 	return nil
 }
 
-func openDisk(dir string, id Identity, capacity int64, log *slog.Logger) (_ *disk, err error) {
+func openDisk(dir string, id Identity, capacity int64) (_ *disk, err error) {
 	if err := checkIdentity(dir, id); err != nil {
 		return nil, err
 	}
@@ -126,9 +125,7 @@ func openDisk(dir string, id Identity, capacity int64, log *slog.Logger) (_ *dis
 			return nil, fmt.Errorf("cannot read the objects in %s; refusing to serve: %w", dir, err)
 		}
 	}
-	if err := d.witness.open(dir); errors.Is(err, errNoWitness) {
-		log.Warn("cannot keep count of PUTs beside the folder", "error", err)
-	} else if err != nil {
+	if err := d.witness.open(dir); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -247,7 +244,7 @@ func (d *disk) publish(draft string, o object, c *creation) error {
 		err = d.sync(path)
 	}
 	if err == nil {
-		d.witness.confirm(number)
+		err = d.witness.confirm(number)
 	}
 	return cmp.Or(err, refusal)
 }

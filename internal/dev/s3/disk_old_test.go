@@ -61,7 +61,7 @@ func TestNodeRefusesAnOlderCopyOfItsOwnDisk(t *testing.T) {
 }
 
 // All that the node can read is then as it was before the PUT.
-func TestNodeRefusesAnOlderCopyOfItsWholeVolume(t *testing.T) {
+func TestALoneNodeRefusesAnOlderCopyOfItsWholeVolume(t *testing.T) {
 	knownbug.Shows(t, startOnOlderCopy(t, filepath.Dir))
 }
 

@@ -8,3 +8,15 @@ func (s *Server) Path(key string) string { return s.disk.path(key) }
 
 // Close releases the disk of a node that was never told to Serve.
 func (s *Server) Close() { s.disk.close() }
+
+// Owner is the node that holds key.
+func (s *Server) Owner(key string) int { return s.owner(key) }
+
+// Kept is the count of PUTs that this node remembers for the one before it.
+func (s *Server) Kept() uint64 {
+	count, _ := s.disk.witness.keep(0)
+	return count
+}
+
+// Puts is this node's own count.
+func (s *Server) Puts() uint64 { return s.disk.witness.newest() }

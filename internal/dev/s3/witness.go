@@ -29,15 +29,16 @@ const (
 // Nothing in the folder can, so a file beside the folder has the number of the newest confirmed PUT.
 //
 // That file is written after the disk's own number is durable, and is never synced. So it may lag, but is never ahead.
+// Its second line has the same number for the node before this one: see keeper.
 type witness struct {
 	id      Identity
-	file    *os.File          // nil if the folder's parent takes none
+	file    *os.File
 	tallies map[string]*tally // by the shard's path
 	puts    atomic.Uint64
-	tag     string // countedTag, or empty
 
 	mu        sync.Mutex
 	confirmed uint64
+	kept      uint64 // of the node before this one
 }
 
 type tally struct {
@@ -65,8 +66,8 @@ func (w *witness) load(shard, path string) {
 	w.puts.Store(max(w.puts.Load(), number))
 }
 
-// errNoWitness does not keep a node from serving. Its folder may be all that it can write to.
-var errNoWitness = errors.New("an older copy of this node's folder would not be noticed")
+var errNoWitness = errors.New("cannot keep count of PUTs, so an older copy of this node's folder would not be noticed; refusing to serve. " +
+	"Give it a folder whose parent it can write to")
 
 // open fails if the tallies that were loaded are those of an older copy.
 func (w *witness) open(dir string) error {
@@ -83,6 +84,8 @@ func (w *witness) open(dir string) error {
 	}
 	if digits, owner, _ := strings.Cut(string(stored), " "); strings.HasPrefix(owner, w.id.String()) {
 		w.confirmed, _ = strconv.ParseUint(digits, 10, 64)
+		_, second, _ := strings.Cut(owner, "\n")
+		w.kept, _ = strconv.ParseUint(strings.TrimSpace(second), 10, 64)
 	}
 
 	counted := filepath.Join(dir, objectsDir, countedFile)
@@ -98,12 +101,11 @@ func (w *witness) open(dir string) error {
 	}
 	if w.puts.Load() < w.confirmed {
 		return fmt.Errorf("%s is an older copy of the disk of %v, and lacks objects that it has confirmed; refusing to serve. "+
-			"Put its newest disk back or, only if the catalog was put back with it, delete %s", dir, w.id, path)
+			"Put its newest disk back or, only if the catalog was put back with it, stop all nodes and delete %s and its like beside each one's folder", dir, w.id, path)
 	}
 	if err := cmp.Or(os.WriteFile(counted, nil, 0o600), syncPath(filepath.Dir(counted))); err != nil {
 		return fmt.Errorf("%w: %w", errNoWitness, err)
 	}
-	w.tag = countedTag
 	return nil
 }
 
@@ -124,13 +126,40 @@ func (w *witness) tally(shard string) (number uint64, _ error) {
 	return number, nil
 }
 
-func (w *witness) confirm(number uint64) {
+func (w *witness) confirm(number uint64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.file != nil && number > w.confirmed {
-		w.confirmed = number
-		_, _ = w.file.WriteAt(fmt.Appendf(nil, "%020d %v%s\n", number, w.id, w.tag), 0) // the object is safe all the same
+	return w.raise(number, 0)
+}
+
+// newest returns the number of a PUT that is durable, and is no lower than any that was confirmed.
+func (w *witness) newest() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.confirmed
+}
+
+// keep notes the count of the node before this one, and returns its highest so far.
+func (w *witness) keep(count uint64) (highest uint64, _ error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	err := w.raise(0, count)
+	return w.kept, err
+}
+
+// raise lowers neither number. The caller holds mu.
+func (w *witness) raise(confirmed, kept uint64) error {
+	if confirmed <= w.confirmed && kept <= w.kept {
+		return nil
 	}
+	confirmed = max(confirmed, w.confirmed)
+	kept = max(kept, w.kept)
+	if _, err := w.file.WriteAt(fmt.Appendf(nil, "%020d %v%s\n%020d\n", confirmed, w.id, countedTag, kept), 0); err != nil {
+		return err
+	}
+	w.confirmed = confirmed
+	w.kept = kept
+	return nil
 }
 
 func (w *witness) close() {
