@@ -50,6 +50,21 @@ func (m *migration) markLanes(ctx context.Context) error {
 	return nil
 }
 
+// recordOrder also runs from level 5, whose tables may still lack events of level 4.
+func (m *migration) recordOrder(ctx context.Context) error {
+	topics := m.topics.Current()
+	bands := map[lane.Band]bool{}
+	for _, id := range topics.LanesInUse() {
+		bands[id.Band()] = true
+	}
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(maxParallelBands)
+	for band := range bands {
+		work.Go(func() error { return backup.RecordOrder(ctx, m.Cluster, m.Store, topics, band) })
+	}
+	return work.Wait()
+}
+
 // firstUnjoined returns the band of the first lane's entry among some keys.
 func (m *migration) firstUnjoined(ctx context.Context, keys catalog.Range) (_ lane.Band, found bool, _ error) {
 	key, err := lane.FirstOwnEntry(ctx, m.Cluster.Catalog(), catalog.Latest, keys)

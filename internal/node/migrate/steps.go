@@ -43,6 +43,7 @@ var stepsAfterThePause = []step{
 	{"give the generations checksums", 4, (*migration).sealGenerations},
 	{"put each table's log start offsets into its root", 2, (*migration).copyStarts},
 	{"copy the spills that tables lack", 5, (*migration).copySpills},
+	{"record the order of the events that tables lack", 5, (*migration).recordOrder},
 	{"record where earlier restores left the history", 3, (*migration).recordForks},
 	{"store an image of the result", 5, (*migration).storeImage},
 }

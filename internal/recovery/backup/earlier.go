@@ -19,21 +19,34 @@ func EarlierEntriesObject(id cluster.Identity) string { return restoreObject(id,
 
 // PutEarlierEntries stores EarlierEntriesObject, in the format of a backup's part.
 func PutEarlierEntries(ctx context.Context, store objstore.Store, id cluster.Identity, entries []*lane.Entry) error {
+	return putEntries(ctx, store, EarlierEntriesObject(id), entries)
+}
+
+func putEntries(ctx context.Context, store objstore.Store, object string, entries []*lane.Entry) error {
 	items := make([]catalog.Item, len(entries))
 	for i, e := range entries {
 		items[i] = catalog.Item{Key: e.Lane.After(e.Position - 1).Start, Revision: emptyCatalog, Value: e.Encode()}
 	}
-	return store.Put(ctx, EarlierEntriesObject(id), encodePart(items))
+	return store.Put(ctx, object, encodePart(items))
 }
 
 // EarlierEntries returns none if their object is released or damaged. Their positions are of
 // an earlier epoch, so they tell only which block has which offsets.
-func EarlierEntries(ctx context.Context, store objstore.Store, id cluster.Identity) (entries []*lane.Entry, _ error) {
+func EarlierEntries(ctx context.Context, store objstore.Store, id cluster.Identity) ([]*lane.Entry, error) {
 	if id.Restore == "" {
 		return nil, nil
 	}
+	entries, err := ReadEntries(ctx, store, EarlierEntriesObject(id))
+	if damage.Is(err) {
+		return nil, nil
+	}
+	return entries, err
+}
+
+// ReadEntries reads an object of PutEarlierEntries or of RecordOrder.
+func ReadEntries(ctx context.Context, store objstore.Store, object string) (entries []*lane.Entry, _ error) {
 	err := Insist(ctx, func() error {
-		data, err := store.Get(ctx, EarlierEntriesObject(id), objstore.Whole)
+		data, err := store.Get(ctx, object, objstore.Whole)
 		if err != nil {
 			return err
 		}
@@ -43,9 +56,6 @@ func EarlierEntries(ctx context.Context, store objstore.Store, id cluster.Identi
 		}
 		return err
 	})
-	if damage.Is(err) {
-		return nil, nil
-	}
 	return entries, err
 }
 

@@ -47,30 +47,42 @@ func (b *builder) inHistory(stranded []*lane.BandEntry) (epochs [][]*lane.BandEn
 
 // fitsForks reports whether a claim lies after the fork that began its epoch, and before the later ones up to the newest claim.
 func (b *builder) fitsForks(claim, newest *lane.BandEntry) bool {
-	var earlier, later []backup.Fork
-	for _, fork := range b.passedOver {
-		switch {
-		case fork.Since <= generationOf(claim) && fork.Revived && fork.RevivedFrom == nil:
-			return false // its slots may be other topics'
-		case fork.Since <= generationOf(claim):
-			earlier = append(earlier, fork)
-		case fork.Since <= generationOf(newest):
-			later = append(later, fork)
-		}
-	}
-	if earlier == nil && epochOf(claim) != b.Root.Cluster.Epoch || later == nil && epochOf(claim) != epochOf(newest) {
+	earlier, later, ok := b.forksAround(epochOf(claim), generationOf(claim), generationOf(newest))
+	if !ok || later == nil && epochOf(claim) != epochOf(newest) {
 		return false // that fork is lost
 	}
 	for _, id := range claim.Band.Lanes() {
-		runs := claim.Lane(id).Runs
-		for _, tenant := range b.topics.Tenants(id) {
-			for partition, slot := range tenant.Partitions() {
-				run := runs[slot]
-				givenUp := slices.ContainsFunc(later, func(f backup.Fork) bool { return run.End > f.Ends[tenant.Topic.ID].At(partition) })
-				moved := slices.ContainsFunc(earlier, func(f backup.Fork) bool { return lostSlot(f, tenant.Topic.ID, partition) })
-				if run.End > run.First && (givenUp || moved) {
-					return false
-				}
+		if !b.fitsLane(claim.Lane(id), earlier, later) {
+			return false
+		}
+	}
+	return true
+}
+
+// forksAround divides the passed forks up to a generation at one of an epoch's. It fails if that epoch's slots are unknown.
+func (b *builder) forksAround(epoch uint16, at, upTo cluster.Generation) (earlier, later []backup.Fork, ok bool) {
+	for _, fork := range b.passedOver {
+		switch {
+		case fork.Since <= at && fork.Revived && fork.RevivedFrom == nil:
+			return nil, nil, false // its slots may be other topics'
+		case fork.Since <= at:
+			earlier = append(earlier, fork)
+		case fork.Since <= upTo:
+			later = append(later, fork)
+		}
+	}
+	return earlier, later, earlier != nil || epoch == b.Root.Cluster.Epoch
+}
+
+// fitsLane reports whether no earlier fork has moved an entry's partitions, and no later one has given up its offsets.
+func (b *builder) fitsLane(e *lane.Entry, earlier, later []backup.Fork) bool {
+	for _, tenant := range b.topics.Tenants(e.Lane) {
+		for partition, slot := range tenant.Partitions() {
+			run := e.Runs[slot]
+			givenUp := slices.ContainsFunc(later, func(f backup.Fork) bool { return run.End > f.Ends[tenant.Topic.ID].At(partition) })
+			moved := slices.ContainsFunc(earlier, func(f backup.Fork) bool { return lostSlot(f, tenant.Topic.ID, partition) })
+			if run.End > run.First && (givenUp || moved) {
+				return false
 			}
 		}
 	}

@@ -36,6 +36,8 @@ type laneTail struct {
 	producers   producerTrail
 	// entered is given by entries alone.
 	entered [lane.Slots]record.Offset
+	// ordered is given by the entries that a migration has recorded.
+	ordered [lane.Slots]record.Offset
 	// imaged is given without what only table files tell of.
 	imaged [lane.Slots]record.Offset
 	// withSegments are the entries, folded or not, whose segments are in the bucket. noted has the positions of this epoch's.

@@ -41,10 +41,15 @@ func (b *builder) settleStranded(ctx context.Context) error {
 		}
 	}
 
+	// This comes after the signs of later commits were weighed, since its entries would cover them up.
+	if err := b.readOrder(ctx); err != nil {
+		return err
+	}
+
 	rivals := rivalry{builder: b, filed: filed}
 	for _, uncut := range unsure {
 		for _, claim := range uncut {
-			if _, hasBlocks := copies.Listed(b.objects, claim.Segment); taken[claim] || !hasBlocks || !b.leavesNoGap(claim, filed) {
+			if _, hasBlocks := copies.Listed(b.objects, claim.Segment); taken[claim] || !hasBlocks || b.isOrdered(claim) || !b.leavesNoGap(claim, filed) {
 				continue
 			}
 			// The term that cut an old claim may have left only late claims, which the sweep has had.

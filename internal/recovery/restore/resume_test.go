@@ -3,11 +3,14 @@ package restore
 import (
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/node/migrate"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/table/gc"
@@ -184,8 +187,81 @@ func TestARestoreFromAnOldFileKeepsTheEventsOfASlowWriter(t *testing.T) {
 func TestARestoreFromAnOldFileKeepsASlowWritersEventsOfLevel4(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		knownbug.Shows(t, w.lostWithAnyClaims(w.passASlowWriter))
+		w.Must(w.lostWithAnyClaims(func() {
+			w.passASlowWriter()
+			w.sweepLateClaims()
+			w.migrate()
+		}))
 	})
+}
+
+func TestTheOrderThatAMigrationRecordsHasSpillsAndOutlivesFoldsAndRestores(t *testing.T) {
+	for name, play := range map[string]func(*world){
+		"spilled": func(w *world) {
+			w.Checkpoint(0)
+			w.Produce(w.a)
+			w.Checkpoint(0)
+			w.migrate()
+		},
+		"folded since": func(w *world) {
+			w.migrate()
+			w.fold(w.a)
+		},
+		"migrated twice": func(w *world) {
+			w.migrate()
+			w.migrate()
+		},
+		"restored before": func(w *world) {
+			w.record()
+			w.restore()
+			w.migrate()
+		},
+		"restored since": func(w *world) {
+			w.migrate()
+			w.restore()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				w.Must(w.lostWithAnyClaims(func() {
+					w.passASlowWriter()
+					w.sweepLateClaims()
+					play(w)
+					w.Witnesses = true
+				}))
+				w.wantSound()
+			})
+		})
+	}
+}
+
+// The two orders leave the same bucket.
+func TestARestoreFromAnOldFileKeepsASlowWritersEventsInABucketThatWasNeverUpgraded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		knownbug.Shows(t, w.lostWithAnyClaims(func() {
+			w.passASlowWriter()
+			w.sweepLateClaims()
+		}))
+	})
+}
+
+// sweepLateClaims does what the sweep of level 4 did at the horizon.
+func (w *world) sweepLateClaims() {
+	for _, object := range w.Store.Objects(segment.Folder) {
+		if strings.Contains(object.Name, "-late") {
+			w.Must(w.Store.Delete(w.ctx, object.Name))
+		}
+	}
+}
+
+// migrate runs the steps that follow the pause of an upgrade from level 4.
+func (w *world) migrate() {
+	member := must(backup.VisitAnyLevel(w.ctx, w.Catalog, w.Store))
+	must(member.ReadUpgrade(w.ctx))
+	w.Must(member.SetUpgrade(w.ctx, cluster.Upgrade{From: firstWithBands, Stage: cluster.Finishing}))
+	w.Must(migrate.Finish(w.ctx, migrate.Config{Cluster: member, Store: w.Store, Logger: quiet}))
 }
 
 func TestATermsFirstSegmentIsSweptOnceTheEventsBeforeItAreFolded(t *testing.T) {
