@@ -214,11 +214,13 @@ func TestTheOrderThatAMigrationRecordsHasSpillsAndOutlivesFoldsAndRestores(t *te
 		"restored before": func(w *world) {
 			w.record()
 			w.restore()
+			w.recorder = w.newRecorder()
 			w.migrate()
 		},
 		"restored since": func(w *world) {
 			w.migrate()
 			w.restore()
+			w.recorder = w.newRecorder()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
