@@ -205,15 +205,7 @@ func (c *Cluster) settle(ctx context.Context, p purpose) error {
 // identity, and within one generation it would take a write and confirm it.
 func (c *Cluster) Catalog() catalog.Reader { return watched{c: c} }
 
-// EventCatalog is Catalog for whoever tells clients of events, or of where partitions end. Its reads
-// also wait while the catalog takes no writes and so cannot be rolled forward. Catalog's must not,
-// since only a node that reads can make room in a full catalog.
-func (c *Cluster) EventCatalog() catalog.Reader { return watched{c: c, forEvents: true} }
-
-type watched struct {
-	c         *Cluster
-	forEvents bool
-}
+type watched struct{ c *Cluster }
 
 func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
 	for {
@@ -222,9 +214,6 @@ func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalo
 		// The read comes first, since it may be what ends an absence.
 		if err == nil {
 			err = w.c.settle(ctx, toServe)
-		}
-		if err == nil && w.forEvents {
-			err = w.c.awaitRollForward(ctx)
 		}
 		if err != nil {
 			return catalog.View{}, err

@@ -157,7 +157,7 @@ func (c *Cluster) CurrentEra() (era Era, open bool) {
 // Era waits until events may be claimed, and returns the era to claim them in.
 func (c *Cluster) Era(ctx context.Context) (Era, error) {
 	for {
-		_, changed := c.doubts.lapseHoldsBack()
+		changed := c.doubts.nextChange()
 		if era, open := c.CurrentEra(); open {
 			return era, nil
 		}

@@ -73,10 +73,11 @@ func (c *catalogClient) Commit(ctx context.Context, txn catalog.Txn) (catalog.Re
 
 // A fleet is running nodes, for which rolling forward only takes time.
 type fleet struct {
-	t       *testing.T
-	address *catalogAddress
-	store   *objstore.Faulty
-	bundled bool
+	t         *testing.T
+	address   *catalogAddress
+	store     *objstore.Faulty
+	bundled   bool
+	makesRoom bool
 
 	rolls     atomic.Int64
 	rollTakes atomic.Int64
@@ -120,6 +121,7 @@ func (f *fleet) startOne() {
 	m := &member{link: catalog.NewFaulty(f.address, 1, catalog.Faults{}), ended: make(chan error, 1)}
 	m.client = &catalogClient{Catalog: m.link}
 	m.Cluster = succeeded(Join(ctx, m.client, f.store))
+	m.makesRoom = f.makesRoom
 	m.CheckWhenInDoubt(func(context.Context) error { return nil })
 	m.RollForwardWith(func(ctx context.Context, _ Era, _ CommitFunc) error {
 		f.rolls.Add(1)
@@ -374,8 +376,9 @@ func TestNothingIsAppendedInAnEraUntilAnImageHasIt(t *testing.T) {
 	})
 }
 
-func TestACatalogThatTakesNoWritesIsStillRead(t *testing.T) {
+func TestACatalogThatTakesNoWritesIsStillReadByANodeThatMakesRoom(t *testing.T) {
 	forEachFleet(t, func(t *testing.T, f *fleet) {
+		f.makesRoom = true
 		m := f.start(1)
 		m.client.before.Store(new(func(catalog.Txn) error { return catalog.ErrUnknown }))
 		f.restartCatalog()

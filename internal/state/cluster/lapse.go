@@ -28,7 +28,8 @@ var errLapsed = errors.New("the catalog has restarted or been silent, and has ye
 // lapses is a part of doubts, and guarded by its lock.
 type lapses struct {
 	counted bool // false in a tool that only reads, and in a node whose bucket may yet be a copy
-	// count is how many there have been. Those up to cleared are over, and those up to excused hold back only events.
+	// count is how many there have been. Those up to cleared are over. Those up to
+	// excused could not be cleared, since the catalog took no writes. See mayServe.
 	count, cleared, excused int
 }
 
@@ -51,20 +52,30 @@ func (d *doubts) hasLapsed() bool {
 	return d.lapsedBeyond(d.lapses.cleared)
 }
 
-// lapseHoldsBack is holdsBack for lapses.
-func (d *doubts) lapseHoldsBack() (held bool, changed <-chan struct{}) {
+// nextChange returns a channel that is closed when Run has made progress, or nil if Run is not running.
+func (d *doubts) nextChange() <-chan struct{} {
 	d.lock()
 	defer d.mu.Unlock()
-	if d.running {
-		changed = d.changed
+	if !d.running {
+		return nil
 	}
-	return d.lapsedBeyond(max(d.lapses.cleared, d.lapses.excused)), changed
+	return d.changed
 }
 
-func (d *doubts) mayServe() bool {
-	held, _ := d.lapseHoldsBack()
-	return !held
+func (d *doubts) isExcused() bool {
+	d.lock()
+	defer d.mu.Unlock()
+	return !d.lapsedBeyond(max(d.lapses.cleared, d.lapses.excused))
 }
+
+// mayServe reports whether no lapse stands in the way of reads and ordinary commits.
+func (c *Cluster) mayServe() bool {
+	return !c.doubts.hasLapsed() || c.acceptsExcuse() && c.doubts.isExcused()
+}
+
+// acceptsExcuse reports whether the node may use a catalog that takes no writes, and so cannot be rolled forward.
+// A read-only one has confirmed nothing that it could lack. Any other may, so no client must hear of it.
+func (c *Cluster) acceptsExcuse() bool { return c.makesRoom || c.ReadOnly() }
 
 // beginWithLapse counts the start of this process as the first.
 func (d *doubts) beginWithLapse() {
@@ -128,38 +139,17 @@ func (c *Cluster) unlessLapsed(outer context.Context) context.Context {
 // settleLapses returns nil once no lapse stands in the way of reads and ordinary commits.
 func (c *Cluster) settleLapses(ctx context.Context) error {
 	for {
-		held, changed := c.doubts.lapseHoldsBack()
+		changed := c.doubts.nextChange() // first, so that no change is missed
+		free := c.mayServe() || ctx.Value(despiteLapseKey{}) != nil
 		switch {
-		case !held, ctx.Value(despiteLapseKey{}) != nil:
-			return nil
 		case c.void.Load():
-			return c.whyVoid()
+			return c.whyVoid() // also if free, since a seal of loss makes the cluster read-only
+		case free:
+			return nil
 		case changed == nil:
-			return c.secureEra(ctx, c.doubts.mayServe)
+			return c.secureEra(ctx, c.mayServe)
 		}
 		// As with doubts, a caller's deadline may be too short for the work.
-		wake.Notify(c.doubts.lapsed)
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", errLapsed, ctx.Err())
-		}
-	}
-}
-
-// awaitRollForward is settleLapses for which no lapse is excused, unless a restore has made the cluster read-only.
-func (c *Cluster) awaitRollForward(ctx context.Context) error {
-	done := func() bool { return !c.doubts.hasLapsed() || c.ReadOnly() }
-	for {
-		_, changed := c.doubts.lapseHoldsBack()
-		switch {
-		case c.void.Load():
-			return c.whyVoid()
-		case done():
-			return nil
-		case changed == nil:
-			return c.secureEra(ctx, done)
-		}
 		wake.Notify(c.doubts.lapsed)
 		select {
 		case <-changed:

@@ -41,8 +41,8 @@ const (
 	rollerSignEvery = 500 * time.Millisecond
 	// vouchSpread lets the first answer reach the other nodes before most of them send theirs.
 	vouchSpread = 200 * time.Millisecond
-	// excuseAfter is how long a catalog may answer reads and fail writes before the node serves
-	// all but events. It is probably full, and only nodes that serve can make room in it.
+	// excuseAfter is how long a catalog may answer reads and fail writes before it
+	// counts as full. A compactor then goes on, to make room. Other nodes say why they wait.
 	excuseAfter = 5 * time.Second
 )
 
@@ -171,7 +171,7 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	case lapsed && keys.isOpen() && c.nobodyCanAnswer(keys):
 		return c.rollForward(ctx, keys)
 	case lapsed && q.question == 0:
-		c.ask(ctx, keys)
+		return c.ask(ctx, keys)
 	case time.Since(q.failedAt) < rollerPatience+vouchPatience:
 		// Another node may fare better, so it gets the first try.
 	case !keys.isOpen() && time.Since(q.signAt) > rollerPatience+patience,
@@ -214,28 +214,39 @@ func (c *Cluster) readEraKeys(ctx context.Context) (eraKeys, catalog.Revision, e
 }
 
 // ask sees to it that there is a question from after this node's return. Many nodes share one.
-func (c *Cluster) ask(ctx context.Context, keys eraKeys) {
+func (c *Cluster) ask(ctx context.Context, keys eraKeys) (err error) {
 	q := &c.eras.quest
 	q.question = keys.question.Revision
 	if q.question <= q.returnedAt {
-		q.question = c.tryWrite(ctx, catalog.Put(questionKey, []byte(cryptorand.Text())), catalog.Unchanged(questionKey, q.question))
+		q.question, err = c.tryWrite(ctx, catalog.Put(questionKey, []byte(cryptorand.Text())), catalog.Unchanged(questionKey, q.question))
 	}
 	q.signAt = time.Now()
+	return err
 }
 
 // tryWrite returns the revision of a write, or zero if another node was first or the catalog takes none.
-func (c *Cluster) tryWrite(ctx context.Context, write catalog.Op, conds ...catalog.Cond) catalog.Revision {
+// It fails only once the latter has lasted for excuseAfter, and keeps this node from serving.
+func (c *Cluster) tryWrite(ctx context.Context, write catalog.Op, conds ...catalog.Cond) (catalog.Revision, error) {
 	q := &c.eras.quest
 	result, err := c.Commit(ctx, NoObjects, catalog.Txn{If: conds, Then: []catalog.Op{write}, Replaces: true})
-	switch {
-	case err == nil, errors.Is(err, catalog.ErrConflict):
+	if err == nil || errors.Is(err, catalog.ErrConflict) {
 		q.failingSince = time.Time{}
-	case errors.Is(err, ErrReadOnly), !q.failingSince.IsZero() && time.Since(q.failingSince) > excuseAfter:
-		c.doubts.excuseLapses(c.doubts.countLapses())
-	case q.failingSince.IsZero():
+		return result.Revision, nil
+	}
+	if q.failingSince.IsZero() {
 		q.failingSince = time.Now()
 	}
-	return result.Revision
+	switch {
+	case !errors.Is(err, ErrReadOnly) && time.Since(q.failingSince) <= excuseAfter:
+		// It may pass.
+	case c.acceptsExcuse():
+		c.doubts.excuseLapses(c.doubts.countLapses())
+	default:
+		err = fmt.Errorf("the catalog takes no writes, so it cannot be given the changes that it may lack: %w", err)
+		c.noteObstacle(ctx, err)
+		return 0, err
+	}
+	return 0, nil
 }
 
 // rollForward ends the era, unless that has ended, and begins the next. It does nothing if another node is first.
@@ -253,8 +264,9 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 		token = []byte(cryptorand.Text())
 	}
 	sign, sameEra := catalog.Put(rollingKey, token), catalog.Unchanged(EraKey, keys.begun)
-	if c.tryWrite(ctx, sign, sameEra, catalog.Unchanged(rollingKey, keys.rolling.Revision), catalog.Unchanged(answerKey, keys.answer)) == 0 {
-		return nil
+	signed, err := c.tryWrite(ctx, sign, sameEra, catalog.Unchanged(rollingKey, keys.rolling.Revision), catalog.Unchanged(answerKey, keys.answer))
+	if signed == 0 {
+		return err
 	}
 
 	// Nodes that roll forward side by side share the token. So none undoes another's work, however slow all are.
@@ -263,7 +275,7 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 		txn.Replaces = true // a catalog that is nearly full gets no room until nodes serve again
 		return c.Commit(WithVeto(ctx, func(context.Context) error { return c.noLapseAfter(lapse) }), oldest, txn)
 	}
-	err := c.commitClaims(ctx, eraOf(c.identity.Epoch, keys.begun), commit, sign)
+	err = c.commitClaims(ctx, eraOf(c.identity.Epoch, keys.begun), commit, sign)
 	if err == nil {
 		err = c.beginEra(ctx, commit)
 	}
@@ -313,7 +325,7 @@ func (c *Cluster) noteObstacle(ctx context.Context, err error) {
 // Ready returns why the node has failed to roll forward, for as long as that keeps it from serving. It never blocks.
 func (c *Cluster) Ready() error {
 	era, _ := c.CurrentEra()
-	if last := c.obstacle.Load(); last != nil && last.era == era && !c.doubts.mayServe() {
+	if last := c.obstacle.Load(); last != nil && last.era == era && !c.mayServe() {
 		return last.err
 	}
 	return nil

@@ -34,7 +34,7 @@ func TestASealOfLossClearsNoLapse(t *testing.T) {
 	})
 }
 
-func TestNoEventIsReadFromACatalogThatCannotBeRolledForward(t *testing.T) {
+func TestNothingIsReadFromACatalogThatCannotBeRolledForward(t *testing.T) {
 	forEachFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		m.client.before.Store(new(func(catalog.Txn) error { return catalog.ErrUnknown }))
@@ -42,12 +42,15 @@ func TestNoEventIsReadFromACatalogThatCannotBeRolledForward(t *testing.T) {
 		f.restartCatalog()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if _, err := m.EventCatalog().Read(ctx, catalog.Latest, catalog.Key("entry")); err == nil {
+		if _, err := m.Catalog().Read(ctx, catalog.Latest, catalog.Key("entry")); err == nil {
 			t.Errorf("a read was answered, after %d times of rolling forward", f.rolls.Load()-rolls)
+		}
+		if err := m.Ready(); !errors.Is(err, catalog.ErrUnknown) {
+			t.Errorf("the node does not say why it waits: %v", err)
 		}
 
 		m.client.before.Store(nil)
-		succeeded(m.EventCatalog().Read(t.Context(), catalog.Latest, catalog.Key("entry")))
+		succeeded(m.Catalog().Read(t.Context(), catalog.Latest, catalog.Key("entry")))
 		if f.rolls.Load() == rolls {
 			t.Error("nobody has rolled forward")
 		}
