@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
 )
 
 // A Run is a node's life within one run of the catalog.
@@ -21,14 +23,17 @@ type Run struct {
 	End func()
 	// Ended is done once End has been called.
 	Ended context.Context
+	// Process is for cluster.StartConfig, and the same in every run.
+	Process *cluster.Process
 }
 
 // EachRun calls live until it returns for another reason than a restart of the catalog. live must have stopped all its parts by then.
 func EachRun(ctx context.Context, metrics prometheus.Registerer, log *slog.Logger, live func(Run) error) error {
+	process := new(cluster.Process)
 	for {
 		ended, end := context.WithCancel(context.WithoutCancel(ctx))
 		scope := &scopedRegisterer{outer: metrics}
-		err := live(Run{Registerer: scope, End: end, Ended: ended})
+		err := live(Run{Registerer: scope, End: end, Ended: ended, Process: process})
 		restarted := ended.Err() != nil
 		end()
 		switch {

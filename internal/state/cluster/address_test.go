@@ -80,3 +80,27 @@ func FuzzDecodeAddresses(f *testing.F) {
 		}
 	})
 }
+
+func TestANodeThatRejoinsKnocksOnlyIfItsAddressIsNoLongerKnown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
+		introduce := func(p *Process) (knocked bool, _ error) {
+			before := must(catalog.Get(ctx, cat, knockKey))
+			err := must(StartConfig{Catalog: cat, Store: store, Process: p}.join(ctx)).Introduce(ctx)
+			return must(catalog.Get(ctx, cat, knockKey)).Revision != before.Revision, err
+		}
+		process := new(Process)
+		must(introduce(process))
+		if must(introduce(process)) {
+			t.Error("it knocks in its second run")
+		}
+		if !must(introduce(new(Process))) {
+			t.Error("a new process does not knock")
+		}
+
+		must(0, must(must(Visit(ctx, cat, proxied{store, "elsewhere"})).BeginMove(ctx, nil)).Finish(ctx))
+		if knocked, err := introduce(process); !knocked || !errors.Is(err, ErrUnknownAddress) {
+			t.Errorf("after a move it knocks: %v, and gets %v", knocked, err)
+		}
+	})
+}

@@ -37,12 +37,30 @@ const (
 // Introduce is Verify against a mark that is newer than the call. If no running node makes
 // one, this node does, but only at a known address. Elsewhere it returns ErrUnknownAddress.
 //
+// A node that only joins another run of the catalog needs no such mark.
+//
 // A node calls it before it serves, and after every VerifyReached, whose evidence a
 // new stamp would cover up.
 func (c *Cluster) Introduce(ctx context.Context) error {
 	if c.ReadOnly() {
 		// A restored catalog names no mark until Unseal does, which is after this call.
 		c.unlisted.Store(true)
+		c.introduced.Store(true)
+		return c.CatchUp(ctx, false)
+	}
+	if err := c.introduce(ctx); err != nil {
+		return err
+	}
+	// A copy, since a pointer into c would keep all that it has read.
+	identity := c.identity
+	c.process.introducedTo.Store(&identity)
+	return nil
+}
+
+func (c *Cluster) introduce(ctx context.Context) error {
+	// After a restart of the catalog all nodes are joining, so nobody would answer a knock.
+	if c.rejoins(ctx) {
+		c.unlisted.Store(true) // the catalog may have lost some of its addresses; patrol sees to that
 		c.introduced.Store(true)
 		return c.CatchUp(ctx, false)
 	}

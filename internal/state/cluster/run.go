@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"sync/atomic"
 )
 
 // A node's Cluster belongs to one run of the catalog, which IncarnationKey names. It never takes up
@@ -21,6 +23,19 @@ func (restartedError) Error() string {
 	return "the catalog has restarted, and this node is joining it again"
 }
 func (restartedError) Unwrap() error { return ErrReplaced }
+
+// A Process is what a node's Clusters pass on to each other, from run to run. The zero value is that of a new process.
+type Process struct {
+	// introducedTo is the cluster whose own bucket this process has been shown to have. That is
+	// a fact about the bucket, which a restart of the catalog does not change.
+	introducedTo atomic.Pointer[Identity]
+}
+
+// rejoins reports whether an earlier run has introduced this process, at an address that is still the bucket's.
+func (c *Cluster) rejoins(ctx context.Context) bool {
+	earlier := c.process.introducedTo.Load()
+	return earlier != nil && *earlier == c.identity && c.VerifyAddress(ctx) == nil
+}
 
 // keepToOneRun has onRestart called when c's run ends. It fails if c has met two runs already.
 func (c *Cluster) keepToOneRun(onRestart func()) error {
