@@ -56,7 +56,7 @@ func ListGenerations(ctx context.Context, store objstore.Store, folder string, f
 func skipFrom(object string, generation, from cluster.Generation) string {
 	keyRange := path.Dir(object) + "/"
 	if generation < from {
-		return max(object, fmt.Sprintf("%sg%08x", keyRange, uint32(from)))
+		return max(object, nameBefore(keyRange, from))
 	}
 	return max(object, keyRange+"g~")
 }
@@ -79,4 +79,34 @@ func ListSegments(ctx context.Context, store objstore.Store, from cluster.Genera
 	}
 	err := listings.Wait()
 	return slices.Concat(listed[:]...), err
+}
+
+// listSegmentsAtOnce is ListSegments for when a whole cluster waits. It lists all key ranges
+// side by side, which takes more requests in a small cluster, and far less time in a large one.
+func listSegmentsAtOnce(ctx context.Context, store objstore.Store, from cluster.Generation) ([]objstore.Object, error) {
+	// Names of earlier releases are in the folder itself, and sort after the key ranges.
+	folders := append(objstore.KeyRanges(segment.Folder), segment.Folder)
+	twice := slices.Concat(folders, folders)
+	listed := make([][]objstore.Object, len(twice))
+	listings, ctx := errgroup.WithContext(ctx)
+	for i, folder := range twice {
+		listings.Go(func() error {
+			for object, err := range objstore.ListAfter(ctx, store, folder, nameBefore(folder, from)) {
+				if err != nil {
+					return fmt.Errorf("listing the segments: %w", err)
+				}
+				if generation, ours := cluster.GenerationOf(object.Name); ours && generation >= from {
+					listed[i] = append(listed[i], object)
+				}
+			}
+			return nil
+		})
+	}
+	err := listings.Wait()
+	return slices.Concat(listed...), err
+}
+
+// nameBefore returns a name that sorts just before those of a generation.
+func nameBefore(keyRange string, g cluster.Generation) string {
+	return fmt.Sprintf("%sg%08x", keyRange, uint32(g))
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
@@ -15,13 +16,13 @@ import (
 // countingStore counts the objects that its listings yield.
 type countingStore struct {
 	objstore.Store
-	yielded int
+	yielded atomic.Int64
 }
 
 func (s *countingStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
 	return func(yield func(objstore.Object, error) bool) {
 		for object, err := range s.Store.List(ctx, prefix) {
-			s.yielded++
+			s.yielded.Add(1)
 			if !yield(object, err) {
 				return
 			}
@@ -47,7 +48,7 @@ func TestAListingPassesOverManyOldSegmentsAndMissesNoOther(t *testing.T) {
 		}
 	}
 	for _, span := range [][2]cluster.Generation{{0, 7}, {0x19af, 0x2000}, {0x1fff, cluster.NoObjects}, {0x9fff, 0xa001}, {0x10000, cluster.NoObjects}} {
-		store.yielded = 0
+		store.yielded.Store(0)
 		var got []cluster.Generation
 		for object, err := range ListGenerations(t.Context(), store, segment.Folder, span[0], span[1]) {
 			if err != nil {
@@ -61,8 +62,23 @@ func TestAListingPassesOverManyOldSegmentsAndMissesNoOther(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Errorf("%x: %d segments, want %d", span, len(got), len(want))
 		}
-		if unwanted := store.yielded - len(got); unwanted > 2*keyRanges*(maxPassedOver+1) {
+		if unwanted := int(store.yielded.Load()) - len(got); unwanted > 2*keyRanges*(maxPassedOver+1) {
 			t.Errorf("%x: it went through %d others", span, unwanted)
+		}
+	}
+
+	for _, from := range []cluster.Generation{0, 0x19af, 0x10000, math.MaxUint32 - 1} {
+		store.yielded.Store(0)
+		listed, err := listSegmentsAtOnce(t.Context(), store, from)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if unwanted := int(store.yielded.Load()) - len(listed); unwanted > 0 {
+			t.Errorf("from %x, side by side: it went through %d others", from, unwanted)
+		}
+		want, err := ListSegments(t.Context(), store, from)
+		if err != nil || !slices.Equal(listed, want) {
+			t.Errorf("from %x, side by side: %d segments, want %d (%v)", from, len(listed), len(want), err)
 		}
 	}
 }

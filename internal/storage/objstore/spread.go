@@ -20,6 +20,15 @@ func Spread(folder, name string) string {
 	return fmt.Sprintf("%s%x/%s", folder, crc32.ChecksumIEEE([]byte(name))%keyRanges, name)
 }
 
+// KeyRanges returns the folders among which Spread divides a folder.
+func KeyRanges(folder string) []string {
+	ranges := make([]string, keyRanges)
+	for i := range ranges {
+		ranges[i] = fmt.Sprintf("%s%x/", folder, i)
+	}
+	return ranges
+}
+
 type afterKey struct{}
 
 // ListAfter is List for the objects whose names come after a given one.
