@@ -2,6 +2,7 @@ package claims
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path"
@@ -64,34 +65,41 @@ func skipFrom(object string, generation, from cluster.Generation) string {
 // ListSegments returns the objects of segment.Folder from a generation on, fences included.
 // It lists them twice and returns both listings, since what a short one has missed would be lost for good.
 func ListSegments(ctx context.Context, store objstore.Store, from cluster.Generation) ([]objstore.Object, error) {
-	var listed [2][]objstore.Object
-	listings, ctx := errgroup.WithContext(ctx)
-	for i := range listed {
-		listings.Go(func() error {
-			for object, err := range ListGenerations(ctx, store, segment.Folder, from, cluster.NoObjects) {
-				if err != nil {
-					return fmt.Errorf("listing the segments: %w", err)
-				}
-				listed[i] = append(listed[i], object)
-			}
-			return nil
-		})
-	}
-	err := listings.Wait()
-	return slices.Concat(listed[:]...), err
+	return listEachTwice(ctx, from, []listing{func(ctx context.Context) iter.Seq2[objstore.Object, error] {
+		return ListGenerations(ctx, store, segment.Folder, from, cluster.NoObjects)
+	}})
 }
 
-// listSegmentsAtOnce is ListSegments for when a whole cluster waits. It lists all key ranges
-// side by side, which takes more requests in a small cluster, and far less time in a large one.
+// listSegmentsAtOnce is ListSegments for when a whole cluster waits. If they
+// do not fit one page, it lists all key ranges side by side.
 func listSegmentsAtOnce(ctx context.Context, store objstore.Store, from cluster.Generation) ([]objstore.Object, error) {
+	listed, err := listEachTwice(ctx, from, []listing{func(ctx context.Context) iter.Seq2[objstore.Object, error] {
+		return firstPage(store.List(ctx, segment.Folder))
+	}})
+	if !errors.Is(err, errMorePages) {
+		return listed, err
+	}
+
 	// Names of earlier releases are in the folder itself, and sort after the key ranges.
-	folders := append(objstore.KeyRanges(segment.Folder), segment.Folder)
-	twice := slices.Concat(folders, folders)
+	var listings []listing
+	for _, folder := range append(objstore.KeyRanges(segment.Folder), segment.Folder) {
+		listings = append(listings, func(ctx context.Context) iter.Seq2[objstore.Object, error] {
+			return objstore.ListAfter(ctx, store, folder, nameBefore(folder, from))
+		})
+	}
+	return listEachTwice(ctx, from, listings)
+}
+
+type listing func(context.Context) iter.Seq2[objstore.Object, error]
+
+// listEachTwice makes all listings side by side, and returns their segments from a generation on.
+func listEachTwice(ctx context.Context, from cluster.Generation, listings []listing) ([]objstore.Object, error) {
+	twice := slices.Concat(listings, listings)
 	listed := make([][]objstore.Object, len(twice))
-	listings, ctx := errgroup.WithContext(ctx)
-	for i, folder := range twice {
-		listings.Go(func() error {
-			for object, err := range objstore.ListAfter(ctx, store, folder, nameBefore(folder, from)) {
+	requests, ctx := errgroup.WithContext(ctx)
+	for i, list := range twice {
+		requests.Go(func() error {
+			for object, err := range list(ctx) {
 				if err != nil {
 					return fmt.Errorf("listing the segments: %w", err)
 				}
@@ -102,8 +110,26 @@ func listSegmentsAtOnce(ctx context.Context, store objstore.Store, from cluster.
 			return nil
 		})
 	}
-	err := listings.Wait()
+	err := requests.Wait()
 	return slices.Concat(listed...), err
+}
+
+var errMorePages = errors.New("the listing fills a page")
+
+// firstPage ends a listing with errMorePages before that needs a second request.
+func firstPage(objects iter.Seq2[objstore.Object, error]) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		count := 0
+		for object, err := range objects {
+			count++
+			if err == nil && count == maxPassedOver {
+				err = errMorePages
+			}
+			if !yield(object, err) || err != nil {
+				return
+			}
+		}
+	}
 }
 
 // nameBefore returns a name that sorts just before those of a generation.

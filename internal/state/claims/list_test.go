@@ -73,7 +73,7 @@ func TestAListingPassesOverManyOldSegmentsAndMissesNoOther(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if unwanted := int(store.yielded.Load()) - len(listed); unwanted > 0 {
+		if unwanted := int(store.yielded.Load()) - len(listed); unwanted > 2*maxPassedOver {
 			t.Errorf("from %x, side by side: it went through %d others", from, unwanted)
 		}
 		want, err := ListSegments(t.Context(), store, from)
