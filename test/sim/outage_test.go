@@ -3,6 +3,7 @@ package sim
 // How long a restart of the catalog keeps a busy fleet from writing, in simulated time.
 
 import (
+	"bytes"
 	"context"
 	cryptorand "crypto/rand"
 	"flag"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/dev/s3"
@@ -198,6 +200,37 @@ func TestAFleetWritesOnAfterARestartOfTheCatalog(t *testing.T) {
 			*outageBrokers, *outageBands, segments, first, last, requests.Load())
 		if len(w.violations) > 0 || t.Failed() {
 			t.Error(strings.Join(w.diary, "\n"))
+		}
+	})
+}
+
+func TestABrokerKeepsItsBlocksThroughARestartOfTheCatalog(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.restartCatalog(0)
+		w.restartAll(w.nodes) // so that they have joined an incarnation
+		time.Sleep(rejoinTime)
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		w.compactors()[0].process().kill() // so that the event stays in its segment
+		wantOffset(t, send(w.connect(t, 0), 0)(), 0)
+		fetch := func() *kmsg.FetchResponse {
+			partition := kmsg.NewFetchRequestTopicPartition()
+			partition.PartitionMaxBytes = 1 << 20
+			return ask[*kmsg.FetchResponse](t, w, w.nodes[0].name, &kmsg.FetchRequest{
+				Version: 4, ReplicaID: -1, MaxWaitMillis: 2000, MinBytes: 1, MaxBytes: 1 << 20,
+				Topics: []kmsg.FetchRequestTopic{{Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{partition}}},
+			})
+		}
+		want := fetch().Topics[0].Partitions[0].RecordBatches
+
+		before := w.connect(t, 0)
+		w.restartCatalog(time.Second)
+		if _, err := before.ReadReply(0, true); err == nil {
+			t.Fatal("the broker has not joined again")
+		}
+		ask[*kmsg.MetadataResponse](t, w, w.nodes[0].name, &kmsg.MetadataRequest{Version: 4}) // it is answered once the broker serves
+		defer w.nodes[0].process().noGets.shut()()
+		if got := fetch().Topics[0].Partitions[0]; len(want) == 0 || !bytes.Equal(got.RecordBatches, want) {
+			t.Errorf("without the store it gives %d bytes of %d, and error %d", len(got.RecordBatches), len(want), got.ErrorCode)
 		}
 	})
 }
