@@ -52,40 +52,30 @@ type putBack struct {
 	happen func()
 }
 
-// forEachCatalog plays a put-back of the bundled catalog, which may take no time, and one of an outside etcd.
-func forEachCatalog(t *testing.T, play func(*testing.T, putBack)) {
-	for name, bundled := range map[string]bool{"bundled": true, "outside": false} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				s := newScene(t)
-				if bundled {
-					s.restart(s.catalog)
-				}
-				awake := s.node(false)
-				must(0, awake.Record(s.ctx))
-				address := &swappable{s.catalog}
-				p := putBack{scene: s, link: &interrupting{Catalog: address, key: "object"}, store: &slowToList{Store: s.store}}
-				p.away = must(s.startOn(p.link, p.store)).cfg.Cluster
-				old := catalogtest.Copy(t, s.catalog)
-				p.happen = func() {
-					s.append(s.member, 0)
-					must(0, awake.Record(s.ctx))
-					if bundled {
-						s.restart(old)
-					} else {
-						time.Sleep(3 * time.Second)
-					}
-					catalogtest.BusyNeighbour(t, old)
-					address.Catalog = old
-				}
-				play(t, p)
-			})
-		})
-	}
+// withPutBack plays a put-back, which may take no time.
+func withPutBack(t *testing.T, play func(*testing.T, putBack)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.restart(s.catalog)
+		awake := s.node(false)
+		must(0, awake.Record(s.ctx))
+		address := &swappable{s.catalog}
+		p := putBack{scene: s, link: &interrupting{Catalog: address, key: "object"}, store: &slowToList{Store: s.store}}
+		p.away = must(s.startOn(p.link, p.store)).cfg.Cluster
+		old := catalogtest.Copy(t, s.catalog)
+		p.happen = func() {
+			s.append(s.member, 0)
+			must(0, awake.Record(s.ctx))
+			s.restart(old)
+			catalogtest.BusyNeighbour(t, old)
+			address.Catalog = old
+		}
+		play(t, p)
+	})
 }
 
 func TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack(t *testing.T) {
-	forEachCatalog(t, func(t *testing.T, p putBack) {
+	withPutBack(t, func(t *testing.T, p putBack) {
 		p.happen()
 		if _, err := p.away.Catalog().Read(p.ctx, catalog.Latest, entryKeys); !errors.Is(err, cluster.ErrMismatch) {
 			t.Errorf("its read got %v", err)
@@ -95,7 +85,7 @@ func TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack(t *testing.T) {
 
 func TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack(t *testing.T) {
 	for _, delay := range []time.Duration{1200 * time.Millisecond, time.Hour} {
-		forEachCatalog(t, func(t *testing.T, p putBack) {
+		withPutBack(t, func(t *testing.T, p putBack) {
 			p.happen()
 			p.store.delay.Store(int64(delay))
 			if _, err := p.away.Catalog().Read(timeout(t, time.Minute), catalog.Latest, entryKeys); err == nil {
@@ -106,7 +96,7 @@ func TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack(t *testing.T) {
 }
 
 func TestSlowListingsLetNoOffsetBeGivenOutInACatalogThatWasPutBack(t *testing.T) {
-	forEachCatalog(t, func(t *testing.T, p putBack) {
+	withPutBack(t, func(t *testing.T, p putBack) {
 		p.happen()
 		p.store.delay.Store(int64(5 * time.Second))
 		if err := p.commitObject(p.away); !errors.Is(err, cluster.ErrMismatch) {
@@ -120,34 +110,12 @@ func TestSlowListingsLetNoOffsetBeGivenOutInACatalogThatWasPutBack(t *testing.T)
 
 // The pause begins once the node has found that no check is due, so its commit is on its way already.
 func TestANodeThatIsPausedJustBeforeItsCommitGivesOutNoOffsetInACatalogThatWasPutBack(t *testing.T) {
-	forEachCatalog(t, func(t *testing.T, p putBack) {
+	withPutBack(t, func(t *testing.T, p putBack) {
 		p.link.before = p.happen
 		for _, which := range []string{"first", "next"} {
 			if err := p.commitObject(p.away); !errors.Is(err, cluster.ErrMismatch) {
 				t.Errorf("its %s commit got %v", which, err)
 			}
-		}
-	})
-}
-
-// Such a commit does land in an outside etcd, and brokers learn of entries by watching.
-func TestAWatchTellsOfNoCommitInAnOutsideEtcdThatWasPutBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		awake := s.node(false)
-		must(0, awake.Record(s.ctx))
-		address := &swappable{s.catalog}
-		away := must(s.startOn(address, s.store)).cfg.Cluster
-		old := catalogtest.Copy(t, s.catalog)
-		s.append(s.member, 0)
-		must(0, awake.Record(s.ctx))
-		time.Sleep(3 * time.Second)
-		address.Catalog = old
-
-		late := must(old.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("object", nil)}}))
-		err := away.Catalog().Watch(timeout(t, time.Minute), catalog.Key("object"), late.Revision-1, func([]catalog.Change) { t.Error("it is told of the commit") })
-		if !errors.Is(err, cluster.ErrMismatch) {
-			t.Error(err)
 		}
 	})
 }
@@ -189,32 +157,22 @@ func (s *scene) commitAll(nodes []*cluster.Cluster) time.Duration {
 
 func TestOneCheckOfTheBucketServesAllNodes(t *testing.T) {
 	tier.Slow(t)
-	for _, bundled := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			const listing = 800 * time.Millisecond
-			s := newScene(t)
-			if bundled {
-				s.restart(s.catalog)
-			}
-			link := catalog.NewFaulty(s.catalog, 1, catalog.Faults{})
-			t.Cleanup(link.Close)
-			nodes, store := s.runningNodes(240, link)
-			store.delay.Store(int64(listing))
-			if bundled {
-				s.restart(s.catalog)
-			} else {
-				link.CutOff(true)
-				time.Sleep(5 * time.Second)
-				link.CutOff(false)
-			}
+	synctest.Test(t, func(t *testing.T) {
+		const listing = 800 * time.Millisecond
+		s := newScene(t)
+		s.restart(s.catalog)
+		link := catalog.NewFaulty(s.catalog, 1, catalog.Faults{})
+		t.Cleanup(link.Close)
+		nodes, store := s.runningNodes(240, link)
+		store.delay.Store(int64(listing))
+		s.restart(s.catalog)
 
-			took := s.commitAll(nodes)
-			// One check lists twice. Nodes that come back only after its stamp need another.
-			if listings := store.ofImages.Load(); listings == 0 || listings > 6 || took > 4*listing {
-				t.Errorf("bundled: %v; %d listings, and all had committed after %v", bundled, listings, took)
-			}
-		})
-	}
+		took := s.commitAll(nodes)
+		// One check lists twice. Nodes that come back only after its stamp need another.
+		if listings := store.ofImages.Load(); listings == 0 || listings > 6 || took > 4*listing {
+			t.Errorf("%d listings, and all had committed after %v", listings, took)
+		}
+	})
 }
 
 func TestAnAbsenceFromTheBundledCatalogCostsNoListing(t *testing.T) {
@@ -234,7 +192,7 @@ func TestAnAbsenceFromTheBundledCatalogCostsNoListing(t *testing.T) {
 	})
 }
 
-func TestAnIdleNodeIsNotAbsentFromAnOutsideEtcd(t *testing.T) {
+func TestAnIdleNodeHasNoLapse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		nodes, store := s.runningNodes(3, s.catalog)

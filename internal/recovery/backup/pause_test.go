@@ -49,7 +49,7 @@ func (s steppedStore) List(ctx context.Context, prefix string) iter.Seq2[objstor
 }
 
 // stampers are the ways in which a process comes to stamp. Each is idle for a while
-// first, so that it also checks an absence.
+// first, so that it also checks a lapse.
 var stampers = map[string]func(context.Context, catalog.Catalog, objstore.Store) error{
 	"a node": func(ctx context.Context, cat catalog.Catalog, store objstore.Store) error {
 		member, err := cluster.Join(ctx, cat, store)
@@ -60,7 +60,7 @@ var stampers = map[string]func(context.Context, catalog.Catalog, objstore.Store)
 		if err != nil {
 			return err
 		}
-		time.Sleep(3 * time.Second)
+		time.Sleep(time.Minute)
 		return errors.Join(r.Record(ctx), member.Stamp(ctx), member.Mark(ctx))
 	},
 	"a tool": func(ctx context.Context, cat catalog.Catalog, store objstore.Store) error {
@@ -68,7 +68,7 @@ var stampers = map[string]func(context.Context, catalog.Catalog, objstore.Store)
 		if err != nil {
 			return err
 		}
-		time.Sleep(3 * time.Second)
+		time.Sleep(time.Minute)
 		_, _, first := Save(ctx, member, store)
 		_, _, second := Save(ctx, member, store)
 		return errors.Join(first, second)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -88,24 +87,16 @@ func TestANodeThatStartsGivesACatalogBackTheEntriesThatNoImageHas(t *testing.T) 
 }
 
 func TestANodeThatWasPausedGivesACatalogBackTheEntriesThatNoImageHas(t *testing.T) {
-	for _, bundled := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t)
-			if bundled {
-				s.restart(s.catalog)
-			}
-			address := &swappable{s.catalog}
-			paused := must(s.startOn(address, s.store)).cfg.Cluster
-			c := s.newClaimer(0)
-			address.Catalog = c.acknowledge()
-			if bundled {
-				s.restart(address)
-			} else {
-				time.Sleep(3 * time.Second)
-			}
-			c.wantTip(paused.Catalog())
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.restart(s.catalog)
+		address := &swappable{s.catalog}
+		paused := must(s.startOn(address, s.store)).cfg.Cluster
+		c := s.newClaimer(0)
+		address.Catalog = c.acknowledge()
+		s.restart(address)
+		c.wantTip(paused.Catalog())
+	})
 }
 
 func TestAToolThatAppendsRollsForwardFirst(t *testing.T) {

@@ -21,7 +21,7 @@ func (f *fleet) putBackAtOnce(old *catalog.Memory) {
 }
 
 func TestABreakOfAllNodesIsRolledForwardByOneAndThatOfSomeByNone(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		f.start(240)
 		f.appendAll(f.nodes...)
 		for want, broken := range [][]*member{f.nodes[1:], f.nodes} {
@@ -38,7 +38,7 @@ func TestABreakOfAllNodesIsRolledForwardByOneAndThatOfSomeByNone(t *testing.T) {
 }
 
 func TestACommitThatWasUnderWayDoesNotOutliveABreak(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		era := succeeded(m.Era(t.Context()))
 		old := catalogtest.Copy(t, f.address.current())
@@ -55,7 +55,7 @@ func TestACommitThatWasUnderWayDoesNotOutliveABreak(t *testing.T) {
 }
 
 func TestANodeThatTimesItsCallsHearsOfBreaks(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		client := &catalogClient{Catalog: f.address}
 		c := succeeded(Await(t.Context(), StartConfig{
 			Catalog: client, Store: f.store, TimeCall: func() func() { return func() {} }, Logger: slog.New(slog.DiscardHandler),
@@ -65,14 +65,11 @@ func TestANodeThatTimesItsCallsHearsOfBreaks(t *testing.T) {
 		if c.doubts.countLapses() == before {
 			t.Error("the break is no lapse")
 		}
-		if client.wary.Load() == f.bundled {
-			t.Errorf("newcomers are distrusted: %v", client.wary.Load())
-		}
 	})
 }
 
 func TestACatalogThatIsPutBackRepeatsNoProducerID(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		ofDeadNode := NewProducerIDs(succeeded(Join(t.Context(), f.address, f.store)))
 		old := catalogtest.Copy(t, f.address.current())
 		var last record.ProducerID
@@ -88,7 +85,7 @@ func TestACatalogThatIsPutBackRepeatsNoProducerID(t *testing.T) {
 
 // The ids are taken from a copy, since a node that saw the lost history would seal the catalog.
 func TestANodeThatOutlivesAPutBackRepeatsNoProducerID(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		survivor := f.start(1)
 		synctest.Wait()
 		old, lost := catalogtest.Copy(t, f.address.current()), catalogtest.Copy(t, f.address.current())
@@ -106,7 +103,7 @@ func TestANodeThatOutlivesAPutBackRepeatsNoProducerID(t *testing.T) {
 
 // A catalog could be put back to before that era's skip, and would then skip to the same ids.
 func TestNoProducerIDIsTakenInAnEraUntilAnImageHasIt(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		stored := make(chan struct{})
 		m.AwaitImagesWith(func(ctx context.Context, _ catalog.Revision) error {
@@ -129,7 +126,7 @@ func TestNoProducerIDIsTakenInAnEraUntilAnImageHasIt(t *testing.T) {
 }
 
 func TestADamagedCounterOfProducersKeepsNoEraFromBeginning(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		succeeded(f.address.Commit(t.Context(), catalog.Txn{Then: counterKeys.put([]byte("damaged"))}))
 		f.restartCatalog()

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -26,11 +25,8 @@ const (
 	unclaimedSpread = 10 * time.Second
 	// checkTimeout bounds one of Run's tries, so that a listing that hangs is made again.
 	checkTimeout = 30 * time.Second
-	// The evidence is read at once, and then less and less often. That also keeps a long listing from being an absence.
+	// The evidence is read at once, and then less and less often. That also keeps a long listing from being a lapse.
 	minEvidencePause, maxEvidencePause = 25 * time.Millisecond, 500 * time.Millisecond
-	// pingAfter is how long a node lets an outside etcd be silent before it asks for something.
-	// It is above Tick, so a cluster with a compactor needs no pings.
-	pingAfter = Tick + Tick/4
 )
 
 // A checkTurn is what a node has seen of checkerKey.
@@ -40,62 +36,6 @@ type checkTurn struct {
 	own      bool
 	// unclaimedAt is when to check without the key. It is zero unless taking that has failed.
 	unclaimedAt time.Time
-}
-
-// A doubt is all that one check clears, if it begins now.
-type doubt struct {
-	absences    int
-	incarnation string
-}
-
-// weigh clears the doubts that others' stamps answer, and returns what a check would have to.
-// The read of e must have begun after absence number returnedFrom ended.
-func (d *doubts) weigh(e evidence, returnedFrom int) doubt {
-	d.lock()
-	defer d.mu.Unlock()
-	defer d.notify()
-	confirmed := decodeConfirmed(e.confirmed)
-
-	switch {
-	case bytes.Equal(e.incarnation.Value, d.incarnation):
-		d.restarted = false // if another answer differed, it is read again
-	case e.incarnation.Revision == 0:
-		// This is no longer the bundled catalog, and nothing says since when.
-		d.trust(nil)
-		d.absences++
-	case d.incarnation == nil:
-		// It has been taken for an outside etcd, so its absences are still to be cleared.
-	case confirmed > e.incarnation.Revision:
-		d.trust(e.incarnation.Value)
-	default:
-		d.restarted = true
-	}
-
-	if returnedFrom > d.returnedFrom {
-		d.returnedAt, d.returnedFrom = e.revision, returnedFrom
-	}
-	if confirmed > d.returnedAt {
-		d.harmless = max(d.harmless, d.returnedFrom)
-	}
-	return doubt{d.absences, string(e.incarnation.Value)}
-}
-
-// pass notes that the node's own check has passed.
-func (d *doubts) pass(checked doubt) {
-	d.lock()
-	defer d.mu.Unlock()
-	defer d.notify()
-	d.harmless = max(d.harmless, checked.absences)
-	d.restarted = false
-	if checked.incarnation != "" {
-		d.trust([]byte(checked.incarnation))
-	}
-}
-
-func (d *doubts) countAbsences() int {
-	d.lock()
-	defer d.mu.Unlock()
-	return d.absences
 }
 
 // clear returns nil once the doubts that stand in the way of p are cleared, or a new one has arisen.
@@ -127,7 +67,7 @@ func (c *Cluster) awaitVerdict(ctx context.Context, p purpose) (checked bool, _ 
 	var verdict chan error // nil until this node checks
 	var begun doubt
 	for pause := minEvidencePause; ; pause = min(2*pause, maxEvidencePause) {
-		if held, _ := d.holdsBack(p); !held {
+		if !d.needsCheck(p) {
 			return false, nil
 		}
 		e, now, err := c.weighEvidence(ctx)
@@ -137,7 +77,7 @@ func (c *Cluster) awaitVerdict(ctx context.Context, p purpose) (checked bool, _ 
 		if c.void.Load() {
 			return false, c.whyVoid()
 		}
-		if held, _ := d.holdsBack(p); !held {
+		if !d.needsCheck(p) {
 			return false, nil
 		}
 		if verdict != nil && now != begun {
@@ -151,7 +91,7 @@ func (c *Cluster) awaitVerdict(ctx context.Context, p purpose) (checked bool, _ 
 		select {
 		case err := <-verdict:
 			if err == nil {
-				d.pass(begun)
+				d.resolve(func(t *trust) { t.pass(begun) })
 			}
 			return err == nil, err
 		case <-time.After(backoff.Jitter(pause)):
@@ -163,7 +103,7 @@ func (c *Cluster) awaitVerdict(ctx context.Context, p purpose) (checked bool, _ 
 
 // weighEvidence reads the evidence, and stops the node if that leaves nothing to check.
 func (c *Cluster) weighEvidence(ctx context.Context) (evidence, doubt, error) {
-	returnedFrom := c.doubts.countAbsences()
+	returnedFrom := c.doubts.countLapses()
 	e, err := c.hearEvidence(ctx)
 	if err != nil {
 		return e, doubt{}, err
@@ -177,7 +117,9 @@ func (c *Cluster) weighEvidence(ctx context.Context) (evidence, doubt, error) {
 		c.stop(err)
 		return e, doubt{}, err
 	}
-	return e, c.doubts.weigh(e, returnedFrom), nil
+	var left doubt
+	c.doubts.resolve(func(t *trust) { left = t.weigh(e, returnedFrom) })
+	return e, left, nil
 }
 
 // takeCheck reports whether this node should list the bucket now.
@@ -186,8 +128,8 @@ func (c *Cluster) takeCheck(ctx context.Context, e evidence) bool {
 	if !c.introduced.Load() || e.seal.Revision != 0 {
 		return true
 	}
-	// A node whose run ends with its check never stamps, so whoever waited for it would wait in vain.
-	if c.doubts.wouldEndRun(e.incarnation.Value) {
+	// A node whose run ends with its check never stamps, so those that waited for it would take turns.
+	if c.doubts.current().endsRun(e.incarnation.Value) {
 		return true
 	}
 	turn := &c.doubts.turn
@@ -218,51 +160,24 @@ func (c *Cluster) takeCheck(ctx context.Context, e evidence) bool {
 	return time.Now().After(turn.unclaimedAt)
 }
 
-// keepClear runs until ctx ends. It clears the doubts that hold back reads and commits,
-// and keeps an idle node's silence from passing for an absence.
+// keepClear runs until ctx ends. It makes the checks that reads and commits wait for.
 func (c *Cluster) keepClear(ctx context.Context) {
 	d := c.doubts
 	d.setRunning(true)
 	defer d.setRunning(false)
 	for ctx.Err() == nil {
-		try, cancel := context.WithTimeout(ctx, checkTimeout)
-		var err error
-		held, _ := d.holdsBack(toServe)
-		untilPing := d.untilPing()
-		switch {
-		case held:
-			err = c.clear(try, toServe)
-		case untilPing <= 0:
-			if _, err = c.catalog.Read(try, catalog.Latest); err == nil {
-				d.hear()
-			}
-		default:
+		if !d.needsCheck(toServe) {
 			select {
 			case <-d.wanted:
-			case <-time.After(untilPing):
 			case <-ctx.Done():
 			}
+			continue
 		}
+		try, cancel := context.WithTimeout(ctx, checkTimeout)
+		err := c.clear(try, toServe)
 		cancel()
 		if err != nil {
 			_ = backoff.Sleep(ctx, backoff.Jitter(maxEvidencePause))
 		}
 	}
-}
-
-func (d *doubts) setRunning(running bool) {
-	d.lock()
-	defer d.mu.Unlock()
-	d.running = running
-	d.notify()
-}
-
-// untilPing returns how long keepClear may rest.
-func (d *doubts) untilPing() time.Duration {
-	d.lock()
-	defer d.mu.Unlock()
-	if d.check == nil || d.incarnation != nil {
-		return verifyEvery
-	}
-	return pingAfter - time.Since(d.heardAt)
 }

@@ -18,22 +18,19 @@ import (
 //
 // There are two reasons:
 //
-//   - A restart. Putting the bundled catalog back restarts all its members, and members that start
+//   - A restart. Putting the catalog back restarts all its members, and members that start
 //     without a leader rewrite IncarnationKey before they serve. Every read fetches that key, and
 //     every commit compares it.
-//   - An absence: a time in which the node heard nothing from the catalog, or a break of all its connections.
-//     An outside etcd gives no other sign. With the bundled catalog an absence holds back only stamps, so
-//     overload stops nothing.
+//   - A lapse (lapse.go), which also covers members that are put back with their memory.
 //
-// See clear.go for how a doubt is cleared.
+// trust.go keeps the record of both. See clear.go for how the bucket is checked.
 
-// IncarnationKey holds random bytes, and only the bundled catalog has it. It is no key of the
-// cluster's: no backup has it, and a restore leaves it alone.
+// IncarnationKey holds random bytes. It is no key of the cluster's: no backup has it, and a restore leaves
+// it alone. A new prefix lacks it until the catalog first restarts, which counts as one more value.
 const IncarnationKey = "~incarnation"
 
-// absentAfter is longer than the time between two generations. Behind a proxy that keeps
-// its clients' connections open, it must be shorter than it takes to put a catalog back.
-const absentAfter = 2 * Tick
+// slowAnswer is more than a catalog that is well takes over a call.
+const slowAnswer = 2 * Tick
 
 // A purpose is what a node wants to do once it has no doubt.
 type purpose bool
@@ -44,29 +41,17 @@ const (
 	toStamp purpose = true
 )
 
-// doubts is what a node knows of restarts and absences.
+// doubts is a trust with what it takes to share one: a lock, the clock, and ways to wait.
 type doubts struct {
 	catalog catalog.Catalog // tells of breaks
 
-	mu sync.Mutex // see lock
-	// check holds the catalog against the bucket. Until it is set, nothing is in doubt.
-	check func(context.Context) error
+	mu    sync.Mutex
+	trust trust
+	// check holds the catalog against the bucket.
+	check  func(context.Context) error
+	endRun func() // see keepToOneRun
 
-	incarnation []byte // the last that is known to be sound; nil for an outside etcd
-	restarted   bool   // an answer has had another
-	changedRun  bool   // incarnation is not the one that was joined
-	endRun      func() // see keepToOneRun
-
-	heardAt time.Time
-	breaks  int64 // that are counted among the absences and the lapses
-	// absences counts them, and those up to harmless are cleared.
-	absences, harmless int
-	// returnedAt is the revision of a read that began after absence number returnedFrom.
-	returnedAt   catalog.Revision
-	returnedFrom int
-
-	lapses lapses
-	lapsed chan struct{} // tells Run of a new one
+	lapsed chan struct{} // tells Run of a new lapse
 
 	// While Run clears the doubts for serving, others only tell it by wanted, and wait for changed to be closed.
 	running bool
@@ -81,91 +66,78 @@ func newDoubts(cat catalog.Catalog) *doubts {
 	return &doubts{catalog: cat, lapsed: make(chan struct{}, 1), wanted: make(chan struct{}, 1), changed: make(chan struct{}), busy: make(chan struct{}, 1)}
 }
 
-// lock takes mu, and counts any new break. So none is overlooked by whoever has had an answer from after it.
-func (d *doubts) lock() {
+// apply makes one step of the state machine, and does what follows from it.
+func (d *doubts) apply(step func(*trust)) {
 	d.mu.Lock()
-	if breaks := catalog.Breaks(d.catalog); breaks != d.breaks {
-		d.breaks = breaks
-		d.absences++
-		d.lapse()
+	defer d.mu.Unlock()
+	before := d.trust
+	// This comes first, so no break is overlooked by whoever has had an answer from after it.
+	d.trust.countBreaks(catalog.Breaks(d.catalog))
+	step(&d.trust)
+
+	if d.trust.lapses > before.lapses {
+		wake.Notify(d.lapsed)
 	}
+	if d.trust.runEnded && !before.runEnded {
+		d.endRun()
+	}
+}
+
+// resolve is apply for a step that may end somebody's wait.
+func (d *doubts) resolve(step func(*trust)) {
+	d.apply(step)
+	d.wakeWaiters()
+}
+
+func (d *doubts) current() (now trust) {
+	d.apply(func(t *trust) { now = *t })
+	return now
+}
+
+func (d *doubts) hear() { d.apply(func(t *trust) { t.hear(time.Now()) }) }
+
+func (d *doubts) meet(incarnation []byte) (usable bool) {
+	d.apply(func(t *trust) { usable = t.meet(incarnation) })
+	return usable
+}
+
+func (d *doubts) needsCheck(p purpose) bool { return d.current().needsCheck(p, time.Now()) }
+
+func (d *doubts) hasLapsed() bool { return d.current().hasLapsed(time.Now()) }
+
+func (d *doubts) countLapses() int { return d.current().lapses }
+
+// nextChange returns a channel that is closed when Run has made progress, or nil
+// if Run is not running. Call it before looking at the trust, or a change may be missed.
+func (d *doubts) nextChange() <-chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.running {
+		return nil
+	}
+	return d.changed
+}
+
+func (d *doubts) wakeWaiters() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	close(d.changed)
+	d.changed = make(chan struct{})
+}
+
+func (d *doubts) setRunning(running bool) {
+	d.resolve(func(*trust) { d.running = running })
 }
 
 // CheckWhenInDoubt gives c the means to clear a doubt. check must hold the catalog against the bucket, with
 // VerifyReached. Only the first call counts, and whatever happened before it is the caller's to check.
 func (c *Cluster) CheckWhenInDoubt(check func(context.Context) error) {
-	d := c.doubts
-	d.lock()
-	defer d.mu.Unlock()
-	if d.check == nil {
-		d.check = check
-		d.heardAt = time.Now()
-		d.harmless = d.absences
-	}
-}
-
-// hear notes word from the catalog.
-func (d *doubts) hear() {
-	d.lock()
-	defer d.mu.Unlock()
-	now := time.Now()
-	if now.Sub(d.heardAt) > absentAfter {
-		d.absences++
-	}
-	if d.isLapse(now.Sub(d.heardAt)) {
-		d.lapse()
-	}
-	d.heardAt = now
-}
-
-// trust takes another incarnation for sound, as far as marks and images tell. The caller holds mu.
-func (d *doubts) trust(incarnation []byte) {
-	if !bytes.Equal(incarnation, d.incarnation) {
-		d.lapse()
-	}
-	d.restarted = !d.adopt(incarnation)
-}
-
-// trusted returns the incarnation that reads and commits must meet, or nil if there is none.
-func (d *doubts) trusted() []byte {
-	d.lock()
-	defer d.mu.Unlock()
-	return d.incarnation
-}
-
-// meet notes the incarnation of an answer, and reports whether the answer may be used.
-func (d *doubts) meet(incarnation []byte) bool {
-	d.lock()
-	defer d.mu.Unlock()
-	if d.check == nil {
-		d.adopt(incarnation)
-	}
-	same := bytes.Equal(incarnation, d.incarnation)
-	d.restarted = d.restarted || !same
-	return same
-}
-
-// holdsBack reports whether a doubt stands in the way of p. changed is nil unless Run will see to that.
-func (d *doubts) holdsBack(p purpose) (held bool, changed <-chan struct{}) {
-	d.lock()
-	defer d.mu.Unlock()
-	if d.check == nil {
-		return false, nil
-	}
-	if d.running && p == toServe {
-		changed = d.changed
-	}
-	if p == toServe && d.incarnation != nil {
-		return d.restarted, changed
-	}
-	absent := d.harmless < d.absences || time.Since(d.heardAt) > absentAfter
-	return d.restarted || absent, changed
-}
-
-// notify wakes those who wait for Run. The caller holds mu.
-func (d *doubts) notify() {
-	close(d.changed)
-	d.changed = make(chan struct{})
+	c.doubts.apply(func(t *trust) {
+		if !t.canCheck {
+			c.doubts.check = check
+			t.beginChecking(time.Now())
+		}
+	})
 }
 
 // SettleDoubts returns nil once a stamp would have nothing to wait for. A node
@@ -178,11 +150,11 @@ func (c *Cluster) settle(ctx context.Context, p purpose) error {
 		if c.void.Load() {
 			return c.whyVoid()
 		}
-		held, changed := c.doubts.holdsBack(p)
-		if !held {
+		changed := c.doubts.nextChange()
+		if !c.doubts.needsCheck(p) {
 			return c.settleLapses(ctx)
 		}
-		if changed == nil {
+		if changed == nil || p == toStamp {
 			if err := c.clear(ctx, p); err != nil {
 				return err
 			}
@@ -211,7 +183,7 @@ func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalo
 	for {
 		before := w.c.eras.current()
 		view, trusted, err := w.read(ctx, at, ranges)
-		// The read comes first, since it may be what ends an absence.
+		// The read comes first, since it may be what ends a silence.
 		if err == nil {
 			err = w.c.settle(ctx, toServe)
 		}
@@ -234,15 +206,13 @@ func (w watched) read(ctx context.Context, at catalog.Revision, ranges []catalog
 		return view, true, err
 	}
 	asked := len(ranges)
-	if c.doubts.trusted() != nil {
-		ranges = append(slices.Clip(ranges), catalog.Key(IncarnationKey))
-	}
+	ranges = append(slices.Clip(ranges), catalog.Key(IncarnationKey))
 	seen := c.Seen()
 	view, err := c.catalog.Read(ctx, at, ranges...)
 	if err != nil {
 		return view, false, err
 	}
-	trusted = len(ranges) == asked || c.doubts.meet(view.First(asked).Value)
+	trusted = c.doubts.meet(view.First(asked).Value)
 	view.Ranges = view.Ranges[:asked]
 	return view, trusted, c.saw(ctx, view.Revision, seen)
 }
@@ -251,23 +221,21 @@ func (w watched) read(ctx context.Context, at catalog.Revision, ranges []catalog
 // revisions out again, for other contents. So a revision holds only within the run that it was learned in.
 func (c *Cluster) readAt(ctx context.Context, at catalog.Revision, ranges []catalog.Range) (catalog.View, error) {
 	asked := len(ranges)
-	run := c.doubts.trusted()
-	if run != nil {
-		ranges = append(slices.Clip(ranges), catalog.Key(IncarnationKey))
-	}
+	run := c.doubts.current().incarnation
+	ranges = append(slices.Clip(ranges), catalog.Key(IncarnationKey))
 	view, err := c.catalog.Read(ctx, at, ranges...)
 	if err != nil {
 		return catalog.View{}, err
 	}
 	c.doubts.hear()
-	if run != nil && !bytes.Equal(view.First(asked).Value, run) {
+	if !bytes.Equal(view.First(asked).Value, run) {
 		return catalog.View{}, fmt.Errorf("revision %d is of another run of the catalog: %w", at, catalog.ErrCompacted)
 	}
 	view.Ranges = view.Ranges[:asked]
 	return view, nil
 }
 
-// Watch holds changes back during a doubt. In an outside etcd they may be a paused node's, which it sent before the put-back.
+// Watch holds changes back during a doubt.
 func (w watched) Watch(ctx context.Context, r catalog.Range, after catalog.Revision, deliver func([]catalog.Change)) error {
 	watching, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

@@ -6,10 +6,7 @@ import (
 )
 
 func TestAStallOfTheCatalogBeginsNoEra(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
-		if !f.bundled {
-			t.Skip("no node starts on an outside etcd")
-		}
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(3)
 		before := succeeded(m.Era(t.Context()))
 		cutOff(3*time.Second, f.nodes...)

@@ -49,10 +49,7 @@ type catalogClient struct {
 	// before, if set, may hold up or refuse each commit.
 	before atomic.Pointer[func(catalog.Txn) error]
 	breaks atomic.Int64
-	wary   atomic.Bool
 }
-
-func (c *catalogClient) DistrustNewcomers() { c.wary.Store(true) }
 
 func (c *catalogClient) Breaks() int64 { return c.breaks.Load() }
 
@@ -76,7 +73,6 @@ type fleet struct {
 	t         *testing.T
 	address   *catalogAddress
 	store     *objstore.Faulty
-	bundled   bool
 	makesRoom bool
 
 	rolls     atomic.Int64
@@ -93,17 +89,13 @@ type member struct {
 	ended  chan error // gets what Run returned
 }
 
-func forEachFleet(t *testing.T, play func(*testing.T, *fleet)) {
-	for name, bundled := range map[string]bool{"bundled": true, "outside": false} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f := &fleet{t: t, address: addressOf(catalog.NewMemory()), store: objstore.NewFaulty(objstore.NewMemory(), 1), bundled: bundled}
-				f.rollTakes.Store(int64(300 * time.Millisecond))
-				f.restartCatalog()
-				play(t, f)
-			})
-		})
-	}
+func withFleet(t *testing.T, play func(*testing.T, *fleet)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fleet{t: t, address: addressOf(catalog.NewMemory()), store: objstore.NewFaulty(objstore.NewMemory(), 1)}
+		f.rollTakes.Store(int64(300 * time.Millisecond))
+		f.restartCatalog()
+		play(t, f)
+	})
 }
 
 // start starts nodes all at once, and returns the last.
@@ -140,11 +132,7 @@ func (f *fleet) startOne() {
 
 // restartCatalog shows the nodes what they would see of a put-back.
 func (f *fleet) restartCatalog() {
-	if f.bundled {
-		succeeded(f.address.current().Commit(f.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(IncarnationKey, []byte(rand.Text()))}}))
-		return
-	}
-	cutOff(5*time.Second, f.nodes...)
+	succeeded(f.address.current().Commit(f.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(IncarnationKey, []byte(rand.Text()))}}))
 }
 
 func cutOff(d time.Duration, nodes ...*member) {
@@ -184,7 +172,7 @@ func (f *fleet) appendAll(nodes ...*member) time.Duration {
 }
 
 func TestOneNodeRollsForwardForAllThatStartOrComeBackAtOnce(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		f.start(240)
 		f.appendAll(f.nodes...)
 		if rolls := f.rolls.Swap(0); rolls != 1 {
@@ -205,7 +193,7 @@ func TestOneNodeRollsForwardForAllThatStartOrComeBackAtOnce(t *testing.T) {
 }
 
 func TestOneNodeThatHasHeardAllAlongSparesTheOthersANewEra(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		era := succeeded(f.start(20).Era(t.Context()))
 		for _, away := range []time.Duration{3 * time.Second, time.Minute} {
 			cutOff(away, f.nodes[1:]...)
@@ -220,7 +208,7 @@ func TestOneNodeThatHasHeardAllAlongSparesTheOthersANewEra(t *testing.T) {
 }
 
 func TestNothingIsReadUntilTheClaimsAreRolledForward(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		f.start(3)
 		for _, m := range f.nodes {
 			m.RollForwardWith(func(ctx context.Context, _ Era, commit CommitFunc) error {
@@ -243,7 +231,7 @@ func TestNothingIsReadUntilTheClaimsAreRolledForward(t *testing.T) {
 }
 
 func TestAnotherNodeGoesOnWhereOneFailsToRollForward(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		f.start(3)
 		var blind atomic.Pointer[member]
 		for _, m := range f.nodes {
@@ -262,7 +250,7 @@ func TestAnotherNodeGoesOnWhereOneFailsToRollForward(t *testing.T) {
 }
 
 func TestANodeThatCannotRollForwardSaysWhy(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m, denied := f.start(1), errors.New("access denied")
 		m.RollForwardWith(func(context.Context, Era, CommitFunc) error { return denied })
 		f.restartCatalog()
@@ -279,7 +267,7 @@ func TestANodeThatCannotRollForwardSaysWhy(t *testing.T) {
 }
 
 func TestNoClaimIsRolledForwardOnceARestoreHasBegun(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		committed := make(chan error, 1)
 		m.RollForwardWith(func(ctx context.Context, _ Era, commit CommitFunc) error {
@@ -304,7 +292,7 @@ func TestNoClaimIsRolledForwardOnceARestoreHasBegun(t *testing.T) {
 }
 
 func TestACatalogThatLacksProvenEntriesIsSealed(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		m.RollForwardWith(func(context.Context, Era, CommitFunc) error { return ErrLacksEntries })
 		f.restartCatalog()
@@ -320,7 +308,7 @@ func TestACatalogThatLacksProvenEntriesIsSealed(t *testing.T) {
 
 // Whoever sees that the node is void stops it, and with it the call that has found the proof.
 func TestTheSealIsWrittenEvenIfItsCallerGivesUp(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		succeeded(BeginEpoch(t.Context(), f.store, succeeded(ReadClaim(t.Context(), f.store))))
 		ctx, cancel := context.WithCancel(t.Context())
@@ -338,7 +326,7 @@ func TestTheSealIsWrittenEvenIfItsCallerGivesUp(t *testing.T) {
 
 // A paused node finds the later generation in its socket, so no read or commit has told it of a later revision.
 func TestANodeThatHasWatchedALaterGenerationStops(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		old := catalogtest.Copy(t, f.address.current())
 		compactor := succeeded(Join(t.Context(), f.address, f.store))
@@ -357,7 +345,7 @@ func TestANodeThatHasWatchedALaterGenerationStops(t *testing.T) {
 }
 
 func TestNothingIsAppendedInAnEraUntilAnImageHasIt(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		stored := make(chan struct{})
 		m.AwaitImagesWith(func(context.Context, catalog.Revision) error {
@@ -377,7 +365,7 @@ func TestNothingIsAppendedInAnEraUntilAnImageHasIt(t *testing.T) {
 }
 
 func TestACatalogThatTakesNoWritesIsStillReadByANodeThatMakesRoom(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		f.makesRoom = true
 		m := f.start(1)
 		m.client.before.Store(new(func(catalog.Txn) error { return catalog.ErrUnknown }))
@@ -395,7 +383,7 @@ func TestACatalogThatTakesNoWritesIsStillReadByANodeThatMakesRoom(t *testing.T) 
 }
 
 func TestACommitThatWasUnderWayDoesNotApplyToACatalogThatWasPutBack(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		era := succeeded(m.Era(t.Context()))
 		old := catalogtest.Copy(t, f.address.current())
@@ -412,7 +400,7 @@ func TestACommitThatWasUnderWayDoesNotApplyToACatalogThatWasPutBack(t *testing.T
 }
 
 func TestAnIdleFleetHardlyAsksTheStoreAndStillStopsForARestore(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		f.start(60)
 		var requests atomic.Int64
 		f.store.SetHook(func(_ context.Context, _ objstore.Call, do func() error) error {

@@ -116,9 +116,6 @@ func (c *Cluster) knock(ctx context.Context) bool {
 	var first catalog.Revision
 	for knockedAt := time.Now(); ; {
 		view, err := c.catalog.Read(ctx, catalog.Latest, catalog.Key(markedKey), catalog.Key(knockKey))
-		if err == nil {
-			c.doubts.hear() // or a knock that nobody answers would pass for an absence
-		}
 		taken := err == nil && first != 0 && view.First(1).Revision == 0
 		switch {
 		case err == nil && view.First(0).Revision == 0:

@@ -14,110 +14,24 @@ import (
 // acknowledged since is only in the claims of segments. A lapse is a doubt of that too. A node has one
 //
 //   - when it starts,
-//   - when none of its connections to the catalog has lasted (catalog.Breaks),
-//   - when the bundled catalog has restarted, or has been silent for longAbsence, and
-//   - after any absence from an outside etcd.
+//   - when none of its connections to the catalog has lasted (catalog.Breaks), and
+//   - when the catalog has restarted, or has been silent for longSilence.
 //
-// It serves nothing until the lapse is cleared. See rollforward.go for how.
-
-// longAbsence is more than overload explains. Machines that are put back with their memory do not restart.
-const longAbsence = 30 * time.Second
+// A break and a silence are all that shows of machines that are put back with their memory.
+// The node serves nothing until the lapse is cleared. See rollforward.go for how.
 
 var errLapsed = errors.New("the catalog has restarted or been silent, and has yet to be checked against the newest segments")
 
-// lapses is a part of doubts, and guarded by its lock.
-type lapses struct {
-	counted bool // false in a tool that only reads, and in a node whose bucket may yet be a copy
-	// count is how many there have been. Those up to cleared are over. Those up to
-	// excused could not be cleared, since the catalog took no writes. See mayServe.
-	count, cleared, excused int
-}
-
-// isLapse reports whether a silence of the catalog is one. The caller holds mu.
-func (d *doubts) isLapse(silence time.Duration) bool {
-	if d.incarnation == nil {
-		return silence > absentAfter
-	}
-	return silence > longAbsence
-}
-
-// lapsedBeyond reports whether there is a lapse after the given one. The caller holds mu.
-func (d *doubts) lapsedBeyond(number int) bool {
-	return d.lapses.counted && (d.lapses.count > number || d.isLapse(time.Since(d.heardAt)))
-}
-
-func (d *doubts) hasLapsed() bool {
-	d.lock()
-	defer d.mu.Unlock()
-	return d.lapsedBeyond(d.lapses.cleared)
-}
-
-// nextChange returns a channel that is closed when Run has made progress, or nil if Run is not running.
-func (d *doubts) nextChange() <-chan struct{} {
-	d.lock()
-	defer d.mu.Unlock()
-	if !d.running {
-		return nil
-	}
-	return d.changed
-}
-
-func (d *doubts) isExcused() bool {
-	d.lock()
-	defer d.mu.Unlock()
-	return !d.lapsedBeyond(max(d.lapses.cleared, d.lapses.excused))
-}
-
 // mayServe reports whether no lapse stands in the way of reads and ordinary commits.
 func (c *Cluster) mayServe() bool {
-	return !c.doubts.hasLapsed() || c.acceptsExcuse() && c.doubts.isExcused()
+	t := c.doubts.current()
+	now := time.Now()
+	return !t.hasLapsed(now) || t.isExcused(now) && c.acceptsExcuse()
 }
 
 // acceptsExcuse reports whether the node may use a catalog that takes no writes, and so cannot be rolled forward.
 // A read-only one has confirmed nothing that it could lack. Any other may, so no client must hear of it.
 func (c *Cluster) acceptsExcuse() bool { return c.makesRoom || c.ReadOnly() }
-
-// beginWithLapse counts the start of this process as the first.
-func (d *doubts) beginWithLapse() {
-	d.lock()
-	defer d.mu.Unlock()
-	if !d.lapses.counted {
-		d.lapses.counted = true
-		d.lapse()
-	}
-}
-
-func (d *doubts) countLapses() int {
-	d.lock()
-	defer d.mu.Unlock()
-	return d.lapses.count
-}
-
-func (d *doubts) clearLapses(upTo int) {
-	d.lock()
-	defer d.mu.Unlock()
-	d.lapses.cleared = max(d.lapses.cleared, upTo)
-	d.notify()
-}
-
-func (d *doubts) excuseLapses(upTo int) {
-	d.lock()
-	defer d.mu.Unlock()
-	d.lapses.excused = max(d.lapses.excused, upTo)
-	d.notify()
-}
-
-func (d *doubts) wakeWaiters() {
-	d.lock()
-	defer d.mu.Unlock()
-	d.notify()
-}
-
-// lapse counts one more. The caller holds mu.
-func (d *doubts) lapse() {
-	d.lapses.count++
-	wake.Notify(d.lapsed)
-}
 
 type despiteLapseKey struct{}
 
@@ -139,7 +53,7 @@ func (c *Cluster) unlessLapsed(outer context.Context) context.Context {
 // settleLapses returns nil once no lapse stands in the way of reads and ordinary commits.
 func (c *Cluster) settleLapses(ctx context.Context) error {
 	for {
-		changed := c.doubts.nextChange() // first, so that no change is missed
+		changed := c.doubts.nextChange()
 		free := c.mayServe() || ctx.Value(despiteLapseKey{}) != nil
 		switch {
 		case c.void.Load():

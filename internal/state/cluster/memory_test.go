@@ -20,7 +20,7 @@ func (f *fleet) hearLate(m *member, key string) {
 }
 
 func TestANodeThatHearsLateOfALostStampSealsTheCatalog(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		f.hearLate(m, stampKey)
 		err := m.Stamp(t.Context()) // as for the era's image
@@ -37,7 +37,7 @@ func TestANodeThatHearsLateOfALostStampSealsTheCatalog(t *testing.T) {
 func TestANodeThatHearsLateOfALostEraStops(t *testing.T) {
 	for name, key := range map[string]string{"its beginning": EraKey, "the end of the one before": rollingKey} {
 		t.Run(name, func(t *testing.T) {
-			forEachFleet(t, func(t *testing.T, f *fleet) {
+			withFleet(t, func(t *testing.T, f *fleet) {
 				m := f.start(1)
 				f.hearLate(m, key)
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

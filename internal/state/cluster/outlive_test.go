@@ -17,7 +17,7 @@ import (
 // withNode plays a scene with a member that keeps to one run, as a broker's or a compactor's does.
 func withNode(t *testing.T, play func(t *testing.T, f *fleet, m *member, told *atomic.Bool)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fleet{t: t, address: addressOf(catalog.NewMemory()), store: objstore.NewFaulty(objstore.NewMemory(), 1), bundled: true}
+		f := &fleet{t: t, address: addressOf(catalog.NewMemory()), store: objstore.NewFaulty(objstore.NewMemory(), 1)}
 		f.restartCatalog()
 		m := f.start(1)
 		var told atomic.Bool

@@ -37,7 +37,7 @@ func (c *Cluster) patrol(ctx context.Context) {
 
 // takePatrol reports whether no other node is known to have verified since patrolKey had the revision last.
 func (c *Cluster) takePatrol(ctx context.Context, last catalog.Revision) (due bool, now catalog.Revision) {
-	ctx, cancel := context.WithTimeout(ctx, absentAfter)
+	ctx, cancel := context.WithTimeout(ctx, slowAnswer)
 	defer cancel()
 	item, err := catalog.Get(ctx, c.Catalog(), patrolKey)
 	switch {

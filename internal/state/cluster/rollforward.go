@@ -77,7 +77,7 @@ func (c *Cluster) CatchUp(ctx context.Context, alone bool) error {
 	}
 	c.alone.Store(alone)
 	defer c.alone.Store(false)
-	c.doubts.beginWithLapse()
+	c.doubts.apply((*trust).beginClearing)
 	return c.settleLapses(ctx)
 }
 
@@ -140,7 +140,7 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	if q.lapse != lapse {
 		*q = quest{lapse: lapse, returnedAt: revision, signAt: time.Now(), failingSince: q.failingSince}
 	}
-	q.slowest = max(q.slowest, min(time.Since(began), absentAfter))
+	q.slowest = max(q.slowest, min(time.Since(began), slowAnswer))
 	if sign := max(keys.begun, keys.rolling.Revision, keys.answer); sign != q.sign {
 		q.sign = sign
 		q.signAt = time.Now()
@@ -162,7 +162,7 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	answered := q.question != 0 && keys.answer > q.question
 	// A catalog that waits to be accepted has taken no events in its epoch.
 	if answered || keys.sealed {
-		c.doubts.clearLapses(lapse)
+		c.doubts.resolve(func(t *trust) { t.clear(lapse) })
 		q.failingSince = time.Time{}
 	}
 	lapsed := c.doubts.hasLapsed()
@@ -240,7 +240,7 @@ func (c *Cluster) tryWrite(ctx context.Context, write catalog.Op, conds ...catal
 	case !errors.Is(err, ErrReadOnly) && time.Since(q.failingSince) <= excuseAfter:
 		// It may pass.
 	case c.acceptsExcuse():
-		c.doubts.excuseLapses(c.doubts.countLapses())
+		c.doubts.resolve(func(t *trust) { t.excuse(t.lapses) })
 	default:
 		err = fmt.Errorf("the catalog takes no writes, so it cannot be given the changes that it may lack: %w", err)
 		c.noteObstacle(ctx, err)
@@ -300,7 +300,7 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	if _, _, err := c.readEraKeys(ctx); err != nil {
 		return err
 	}
-	c.doubts.clearLapses(lapse)
+	c.doubts.resolve(func(t *trust) { t.clear(lapse) })
 	_ = c.answer(ctx) // or Run does, which a node that is starting has yet to call
 	return nil
 }

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -38,45 +37,26 @@ func (c *Cluster) rejoins(ctx context.Context) bool {
 }
 
 // keepToOneRun has onRestart called when c's run ends. It fails if c has met two runs already.
-func (c *Cluster) keepToOneRun(onRestart func()) error {
-	d := c.doubts
-	d.lock()
-	defer d.mu.Unlock()
-	if d.changedRun {
-		return fmt.Errorf("while joining: %w", ErrRestarted)
-	}
-	d.endRun = func() {
-		if c.void.Load() {
-			return // the node stops for a loss
+func (c *Cluster) keepToOneRun(onRestart func()) (err error) {
+	c.doubts.apply(func(t *trust) {
+		if t.changedRun {
+			err = fmt.Errorf("while joining: %w", ErrRestarted)
+			return
 		}
-		onRestart() // first, so that the node knows why its parts fail
-		c.restarted.Store(true)
-		c.void.Store(true)
-		c.stop(ErrRestarted)
-	}
-	return nil
+		t.oneRun = true
+		c.doubts.endRun = func() { c.endRun(onRestart) }
+	})
+	return err
 }
 
-// adopt makes an incarnation the one that reads and commits must meet, and reports whether
-// it could. A node cannot change to another, and its run ends. The caller holds mu.
-func (d *doubts) adopt(incarnation []byte) bool {
-	switch {
-	case bytes.Equal(incarnation, d.incarnation):
-	case d.endRun != nil:
-		d.endRun()
-		return false
-	default:
-		d.changedRun = true
-		d.incarnation = incarnation
+func (c *Cluster) endRun(onRestart func()) {
+	if c.void.Load() {
+		return // the node stops for a loss
 	}
-	return true
-}
-
-// wouldEndRun reports whether adopting an incarnation would end the node's run.
-func (d *doubts) wouldEndRun(incarnation []byte) bool {
-	d.lock()
-	defer d.mu.Unlock()
-	return d.endRun != nil && !bytes.Equal(incarnation, d.incarnation)
+	onRestart() // first, so that the node knows why its parts fail
+	c.restarted.Store(true)
+	c.void.Store(true)
+	c.stop(ErrRestarted)
 }
 
 // whyVoid is the error of every call once c is void.

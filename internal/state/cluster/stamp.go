@@ -49,7 +49,7 @@ func (c *Cluster) stamp(ctx context.Context) (catalog.Revision, error) {
 	}
 	raise(&c.stamped, result.Revision)
 	// What the caller has read may be of another catalog than the one that has answered.
-	if took := time.Since(sent); took > absentAfter {
+	if took := time.Since(sent); took > slowAnswer {
 		return 0, fmt.Errorf("the catalog answered a stamp only after %v: %w", took.Round(time.Millisecond), context.DeadlineExceeded)
 	}
 	return result.Revision, c.confirm(ctx, result.Revision)
@@ -60,7 +60,7 @@ func (c *Cluster) confirm(ctx context.Context, own catalog.Revision) error {
 	// Only the newest stamp is ever confirmed, whoever made it. So the value never falls,
 	// and of nodes that stamp at once each helps the others.
 	for newest := own; ; {
-		// This comes after the answer that told of newest, so it covers any absence before that.
+		// This comes after the answer that told of newest, so it covers any lapse before that.
 		if err := c.SettleDoubts(ctx); err != nil {
 			return err
 		}

@@ -14,8 +14,6 @@ type timedCatalog struct {
 
 func (c timedCatalog) Breaks() int64 { return catalog.Breaks(c.Catalog) }
 
-func (c timedCatalog) DistrustNewcomers() { catalog.DistrustNewcomers(c.Catalog) }
-
 func (c timedCatalog) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
 	done := c.begin()
 	defer done()

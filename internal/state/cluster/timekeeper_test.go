@@ -8,7 +8,7 @@ import (
 )
 
 func TestBrokersKeepTimeOnlyWhileNobodyElseDoesAndNeverHurryIt(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		const span = 5 * time.Minute
 		m := f.start(5)
 		ctx, stop := context.WithCancel(t.Context())

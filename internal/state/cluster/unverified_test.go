@@ -11,7 +11,7 @@ import (
 )
 
 func TestASealOfLossClearsNoLapse(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		f.start(3)
 		f.rollTakes.Store(int64(1500 * time.Millisecond))
 		f.restartCatalog()
@@ -35,7 +35,7 @@ func TestASealOfLossClearsNoLapse(t *testing.T) {
 }
 
 func TestNothingIsReadFromACatalogThatCannotBeRolledForward(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		m.client.before.Store(new(func(catalog.Txn) error { return catalog.ErrUnknown }))
 		rolls := f.rolls.Load()
@@ -59,10 +59,7 @@ func TestNothingIsReadFromACatalogThatCannotBeRolledForward(t *testing.T) {
 
 // A load of `live` reads a table, and then its lanes at the same revision.
 func TestARevisionOfOneRunIsNotReadInAnother(t *testing.T) {
-	forEachFleet(t, func(t *testing.T, f *fleet) {
-		if !f.bundled {
-			t.Skip("it has no incarnation")
-		}
+	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		time.Sleep(Tick) // of simulated time, in which the writes of its start end
 		old := catalogtest.Copy(t, f.address.current())

@@ -83,7 +83,7 @@ func Dial(cfg EtcdConfig) (*Etcd, error) {
 		return nil, errors.New("catalog: no address given")
 	}
 	var members []*etcdMember
-	links := &links{prompt: make(chan struct{}, 1)}
+	links := new(links)
 	closeAll := func() {
 		for _, m := range members {
 			m.conn.Close()
@@ -100,13 +100,12 @@ func Dial(cfg EtcdConfig) (*Etcd, error) {
 	links.members = members
 
 	e := &Etcd{links: links, stopPercent: cfg.stopPercent(), prefix: keyPrefix(cmp.Or(cfg.Prefix, DefaultPrefix)), metrics: newEtcdMetrics(cfg.Registerer)}
-	e.nearby.links = links
 	e.nearby.started = time.Now()
 	if i := slices.Index(cfg.Endpoints, cfg.Nearby); i >= 0 {
 		e.nearby.member = members[i]
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	e.router = newRouter(ctx, links, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), e.metrics)
+	e.router = newRouter(ctx, members, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), e.metrics)
 	var wg sync.WaitGroup
 	wg.Go(e.router.run)
 	e.stop = func() {
@@ -143,7 +142,7 @@ func dialMember(endpoint string, cfg EtcdConfig, links *links) (*etcdMember, err
 		options = append(options, grpc.WithUnaryInterceptor(login.unary), grpc.WithStreamInterceptor(login.stream))
 	}
 	conn, err := grpc.NewClient("passthrough:///"+address, append(options,
-		grpc.WithTransportCredentials(admitting{creds, links, m}),
+		grpc.WithTransportCredentials(admitting{creds, links}),
 		grpc.WithNoProxy(),
 		// gRPC may still resend a call that provably never reached the server.
 		grpc.WithDisableRetry(),

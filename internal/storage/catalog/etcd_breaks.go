@@ -23,15 +23,10 @@ func (e *Etcd) Breaks() int64 { return e.links.breaks.Load() }
 type links struct {
 	members []*etcdMember // complete before the first dial
 	breaks  atomic.Int64
-
-	wary   atomic.Bool   // see DistrustNewcomers
-	prompt chan struct{} // the router's
-	newcomers
 }
 
 // admit is for a connection that is made, and has had no call yet.
-func (l *links) admit(ctx context.Context, m *etcdMember) {
-	defer l.arrive(m)
+func (l *links) admit(ctx context.Context) {
 	if !l.anotherAnswers(ctx) {
 		l.breaks.Add(1)
 	}
@@ -62,8 +57,7 @@ func (l *links) anotherAnswers(ctx context.Context) bool {
 // admitting has links admit each connection, as the last step of its handshake.
 type admitting struct {
 	credentials.TransportCredentials
-	links  *links
-	member *etcdMember
+	links *links
 }
 
 func (a admitting) Clone() credentials.TransportCredentials { return a }
@@ -71,7 +65,7 @@ func (a admitting) Clone() credentials.TransportCredentials { return a }
 func (a admitting) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	conn, info, err := a.TransportCredentials.ClientHandshake(ctx, authority, socket)
 	if err == nil {
-		a.links.admit(ctx, a.member)
+		a.links.admit(ctx)
 	}
 	return conn, info, err
 }

@@ -4,13 +4,10 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"go.etcd.io/etcd/server/v3/embed"
 	"google.golang.org/grpc/connectivity"
 )
 
@@ -107,65 +104,4 @@ func TestOnlyARestartOfAllMembersIsABreak(t *testing.T) {
 		t.Errorf("a commit from before the restart got %v", err)
 	}
 	wantItems(t, read(t, cat, everything))
-}
-
-// startPutBack returns an etcd with the same ids as every other of startEtcd's, and a later term.
-func startPutBack(t *testing.T) string {
-	dir := t.TempDir()
-	inDir := func(cfg *embed.Config) { cfg.Dir = dir }
-	t.Run("its first life", func(t *testing.T) { put(t, dial(t, startEtcd(t, inDir), ""), "k", "old") })
-	return startEtcd(t, inDir).Clients[0].Addr().String()
-}
-
-func awaitVetting(t *testing.T, cat *Etcd) {
-	awaitConnections(t, cat)
-	for slices.ContainsFunc(cat.links.members, cat.links.isNewcomer) {
-		time.Sleep(time.Millisecond)
-	}
-}
-
-func TestAMemberThatIsPutBackBesideTheOthersAnswersNothingWithoutABreak(t *testing.T) {
-	server, putBack := startEtcd(t).Clients[0].Addr().String(), startPutBack(t)
-	for _, firstIsInUse := range []bool{false, true} {
-		a, b := startRelay(t, server), startRelay(t, server)
-		cat := must(Dial(EtcdConfig{Endpoints: []string{a.Addr().String(), b.Addr().String()}, Nearby: a.Addr().String()}))
-		put(t, cat, "k", "new")
-		DistrustNewcomers(cat)
-		awaitVetting(t, cat)
-		if inUse := must(cat.router.pick(t.Context())).member == cat.links.members[0]; inUse != firstIsInUse {
-			a, b = b, a
-		}
-
-		before := Breaks(cat)
-		var got string
-		for _, r := range []relay{a, b} {
-			r.to.Store(&putBack)
-			r.restart()
-			r.awaitRedial(t, cat)
-			got = string(must(Get(t.Context(), cat, "k")).Value)
-			if got == "old" && Breaks(cat) == before {
-				t.Errorf("the old value came without a break; the first member was in use: %v", firstIsInUse)
-			}
-		}
-		if got != "old" {
-			t.Errorf("after the put-back the value is %q", got)
-		}
-		cat.Close()
-	}
-}
-
-func TestAnElectionAmongMembersThatHaveFollowedTheLeaderIsNoBreak(t *testing.T) {
-	server := startEtcd(t).Clients[0].Addr().String()
-	a, b := startRelay(t, server), startRelay(t, server)
-	cat := must(Dial(EtcdConfig{Endpoints: []string{a.Addr().String(), b.Addr().String()}}))
-	defer cat.Close()
-	DistrustNewcomers(cat)
-	awaitVetting(t, cat)
-	before := Breaks(cat)
-	for _, winner := range cat.links.members {
-		cat.links.moveTo(winner, false)
-	}
-	if Breaks(cat) != before {
-		t.Error("there was a break")
-	}
 }

@@ -29,18 +29,13 @@ type nearby struct {
 	member    *etcdMember  // nil if there is none
 	restsTill atomic.Int64 // since started
 	started   time.Time
-	links     *links
 	// committed is a revision that this node's newest commit has seen.
 	committed atomic.Int64
 }
 
 // resting returns how much longer the member is left alone.
 func (n *nearby) resting() time.Duration {
-	left := time.Duration(n.restsTill.Load()) - time.Since(n.started)
-	if n.links.isNewcomer(n.member) {
-		return max(left, probeEvery)
-	}
-	return left
+	return time.Duration(n.restsTill.Load()) - time.Since(n.started)
 }
 
 func (n *nearby) rest() { n.restsTill.Store(int64(time.Since(n.started) + nearbyRest)) }
@@ -61,7 +56,7 @@ func (n *nearby) query(ctx context.Context, usual *route, req *pb.TxnRequest) *p
 	if err != nil && ctx.Err() == nil && !permanent(err) {
 		n.rest()
 	}
-	if err == nil && (resp.GetHeader().GetClusterId() != usual.etcdID || n.links.isNewcomer(n.member)) {
+	if err == nil && resp.GetHeader().GetClusterId() != usual.etcdID {
 		n.rest()
 		return nil
 	}
