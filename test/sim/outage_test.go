@@ -109,6 +109,16 @@ func (w *world) restartCatalog(away time.Duration) {
 	all(mends...)()
 }
 
+// countEras counts those that begin until ctx ends.
+func (w *world) countEras(ctx context.Context) *atomic.Int64 {
+	eras := new(atomic.Int64)
+	from := must(w.catalog.Read(ctx, catalog.Latest)).Revision
+	w.lives.Go(func() {
+		_ = w.catalog.Watch(ctx, catalog.Key(cluster.EraKey), from, func(changes []catalog.Change) { eras.Add(int64(len(changes))) })
+	})
+	return eras
+}
+
 // A laneWriters keeps one event under way in each lane of topic "t".
 type laneWriters struct {
 	running sync.WaitGroup
@@ -191,6 +201,7 @@ func TestAFleetWritesOnAfterARestartOfTheCatalog(t *testing.T) {
 		writers.await(t)
 		time.Sleep(*outageAfter)
 
+		eras := w.countEras(ctx)
 		w.restartCatalog(2 * time.Second)
 		segments := len(w.store.Objects(segment.Folder))
 		requests.Store(0)
@@ -198,6 +209,9 @@ func TestAFleetWritesOnAfterARestartOfTheCatalog(t *testing.T) {
 		first, last := writers.await(t)
 		t.Logf("%d brokers, %d bands, %d segments: the first write after %v, all lanes after %v, with %d requests to the store",
 			*outageBrokers, *outageBands, segments, first, last, requests.Load())
+		if eras.Load() != 1 {
+			t.Errorf("the catalog was rolled forward %d times", eras.Load())
+		}
 		if len(w.violations) > 0 || t.Failed() {
 			t.Error(strings.Join(w.diary, "\n"))
 		}
