@@ -18,4 +18,6 @@
 
 **Not covered.** A node that can reach only the old members goes on with them until they stop.
 
+An outside etcd is now refused, so this mechanism and its tests [are gone](one-run.md#one-state-machine).
+
 **Tests.** `TestAMemberThatIsPutBackBesideTheOthersAnswersNothingWithoutABreak`, `TestAnElectionAmongMembersThatHaveFollowedTheLeaderIsNoBreak`. The first case, on three stock members, failed before the fix and passed after it.

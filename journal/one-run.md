@@ -22,13 +22,49 @@ Two smaller faults let reads through before the catalog was rolled forward. A se
 - `cluster.Cluster` of a broker or a compactor never adopts a second incarnation (`state/cluster/run.go`). `node/rejoin` then makes the node's parts again, and keeps its listening sockets.
 - The old parts first check the new run against the bucket, and answer nothing meanwhile. Only they may know of a revision or a stamp that proves a loss.
 - A read at a given revision fetches the incarnation at that revision. Another one gives `ErrCompacted`, after which callers start again from the newest state. This also holds for tools, and for a revision that another broker names.
-- Fetches, ends and `live` read through `EventCatalog`, for which no lapse is excused. Other reads still pass after five seconds of failing writes, since only a node that reads can make room in a full catalog.
+- A catalog that takes no writes cannot be rolled forward. A broker then answers nothing from it, and says why. Only a compactor goes on, after five seconds, since it answers no client and can make room.
+  At first only fetches, ends and `live` waited, so a group could be given an offset from before its confirmed commit.
+- A broker keeps its cached blocks (`stream/read/kept.go`), whose names are never used twice. Page groups, footers and index pages are loaded again.
 - A break of all connections, or a silence, ends no run. It is a lapse, as before.
+
+## How long the outage lasts
+
+`TestAFleetWritesOnAfterARestartOfTheCatalog` restarts the catalog under brokers that all write, in simulated time. The store has the `standard` profile's
+delays, hedged, and a request for each page of a listing. The time runs from the catalog's return until every lane has had another acknowledgement.
+The large case is `-outage-brokers 200 -outage-bands 16 -outage-after 45s`, which stores 50,000 segments. It was run once for each row, and each row includes those above it.
+
+| Change | 6 brokers | 200 brokers |
+|---|---|---|
+| Before | 12 to 17.5 s in five runs | 62.8 s |
+| All nodes end their runs at once | 6.6 s | 26.9 s |
+| A node that rejoins neither knocks nor marks | 3.7 s | 24.2 s |
+| Key ranges are listed side by side, and trailers are read during the walk of the chains | Not run | 15.6 s |
+| 1,024 trailers at once, up from 512 | 3.2 to 3.6 s in twenty runs | **10.0 s** |
+
+With 40 bands the last row took 11.4 s, with 60,000 segments.
+
+- **The wrong guess** was that the knock and the commits cost most. The largest cost was before either: the old parts took turns to check the bucket, and counted on the checker's stamp.
+  A node whose run ends never stamps, so one node got through every two seconds.
+- Commits still go 16 bands at once. The rest of the time is mostly trailers: every segment above the horizon is read, since a slow writer's claim may be in the oldest.
+- Listing all key ranges in every roll-forward broke the bound on an idle cluster's requests, 1.52 a second against 1.5. They are now split only if the segments fill a page.
+- The time to the *first* acknowledgement misleads. It was 8.9 s at the end, but 0.15 s with 40 bands, and 5.9 s in the run that took 62.8 s. Those were probably late answers to commits from before the restart, which was not checked.
+- Simulated time has no processors, no links and no limit on requests, and the catalog is never busy. One node makes about 14,000 GETs a second here, and each trailer takes up to 64 KiB. Real processes will be slower. Nothing was rolled back, so only the claims under way were committed.
+
+## One state machine
+
+`state/cluster/trust.go` replaces doubts, absences and lapses with one count of lapses and two proofs: *checked* against marks and images, and *cleared* by rolling forward. It has no lock, clock or I/O.
+
+What served only an outside etcd is gone: absences of two seconds, pings, the deadline on each commit, and the client's distrust of new connections. A missing incarnation is one more value of it.
+An absence also made a stamp wait for a check with `tarn catalog`. Now only a break or 30 s of silence does. That differs only if the members are put back with their memory, within 30 s, behind a proxy that keeps its clients' connections open. Reads and commits were never held back in that case.
+
+**Vouching by question and answer stays.** "An era has begun in this run" would replace it for starts and restarts. But a catalog that is put back with its members' memory has no new incarnation, and shows only as a break.
+Without vouching, either one node's broken connection stops the whole cluster for a roll-forward, or that rollback loses confirmed events.
 
 ## What it costs, and what is left
 
-- Clients' connections are closed, the cache of blocks starts empty, and the parts' counters start from zero.
-- Every node repeats the checks of a start: listings of the images and marks, and up to two seconds for a knock that nobody answers. That was not measured with hundreds of nodes. With four, [writes resume after 8 to 10 s](runs-level-6-faults.md#a-restart-of-the-catalog-was-slow).
-- Rolling forward is unchanged: 16 bands at once, after one listing and up to 512 trailers at once. It took 20 to 34 s at a million events a second and more. Where that time goes has not been profiled.
-- Doubts and lapses are still two mechanisms, and the code for an etcd without an incarnation is still there.
-- A catalog that is put back together with its members' memory has no new incarnation. Only a lapse covers that, and the node keeps its caches. This was argued, and not run.
+- Clients' connections are closed, and the parts' counters start from zero.
+- Every node lists the images twice over, once with its old parts and once with its new ones.
+- A process that starts anew still waits up to two seconds for its knock. That gives the first turn to nodes whose bucket is known to be the cluster's.
+- After a restart of a catalog that is at its quota, brokers serve nothing until it takes writes. That was run only with failing commits in simulated time.
+- A node keeps its caches if the catalog is put back with its members' memory. This was argued, and not run.
+- Nothing from "How long the outage lasts" on has been run on real processes.
