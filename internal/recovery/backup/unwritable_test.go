@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/catalogtest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // The reset to 5 is confirmed, and only its note has it. No answer would be right too.
@@ -26,27 +24,28 @@ func TestNoOldOffsetIsReadFromARolledBackCatalogThatTakesNoWrites(t *testing.T) 
 		old.SetHook(func(context.Context, catalog.Txn, func() (catalog.Result, error)) (catalog.Result, error) {
 			return catalog.Result{}, catalog.ErrUnknown
 		})
-		member := must(s.startOn(old, s.store)).cfg.Cluster
+		// A node that does not start gives no answer.
 		readOffset := func() (int64, error) {
+			started, err := s.startOn(old, s.store)
+			if err != nil {
+				return 0, err
+			}
 			ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
 			defer cancel()
-			group, err := groupstore.Read(ctx, member.Catalog(), "g")
+			group, err := groupstore.Read(ctx, started.cfg.Cluster.Catalog(), "g")
 			if err != nil {
 				return 0, err
 			}
 			offset, _ := group.Offsets.Get(notedPartition)
 			return offset.At, nil
 		}
-		var verdict error
 		if at, err := readOffset(); err == nil && at != 5 {
-			verdict = fmt.Errorf("the group is at %d, though its reset to 5 was confirmed", at)
+			t.Errorf("the group is at %d, though its reset to 5 was confirmed", at)
 		}
 
 		old.SetHook(nil)
-		s.rolledForward(old)
 		if at := must(readOffset()); at != 5 {
 			t.Errorf("once the catalog takes writes, the group is at %d", at)
 		}
-		knownbug.Shows(t, verdict)
 	})
 }
