@@ -103,12 +103,6 @@ func (c *Cluster) AskNodes(ctx context.Context) (answered bool, _ error) {
 	return true, c.Verify(ctx)
 }
 
-// Vouched reports whether a running node answers with a mark that this bucket has.
-func (c *Cluster) Vouched(ctx context.Context) bool {
-	answered, err := c.AskNodes(ctx)
-	return answered && err == nil
-}
-
 // knock reports whether a running node has answered with a mark.
 func (c *Cluster) knock(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, knockPatience+answerPatience)
