@@ -1,10 +1,13 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/dev/s3"
+	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -41,6 +44,34 @@ func TestNodesJoinARestartedCatalogAgainWithoutExiting(t *testing.T) {
 			t.Errorf("%s was process %d, and is now %d", name, pid, now)
 		}
 	}
+	stop()
+	w.check(c)
+}
+
+// A request to the store that hangs gives no error, and the lease lasts for another minute.
+func TestNodesThatCannotCheckARestartedCatalogAreNotReady(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1})
+	w := newWitness(t, c)
+	stop := w.flow(c)
+	w.awaitAcks()
+
+	c.SetStoreMode(s3.ModeHang)
+	c.Restart("catalog-0")
+	for _, name := range workers(c) {
+		harness.Eventually(t, func() error {
+			err := admin.Client{HTTP: c.HTTP()}.Ready(t.Context(), c.Node(name).Admin)
+			if err == nil || !strings.Contains(err.Error(), "has yet to be checked") {
+				return errors.Join(fmt.Errorf("%s does not say that it waits for a check", name), err)
+			}
+			return nil
+		})
+	}
+
+	c.SetStoreMode(s3.ModeServe)
+	w.awaitAcks()
+	harness.Must(t, c.Up.WaitReady(t.Context()))
 	stop()
 	w.check(c)
 }

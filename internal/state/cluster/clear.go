@@ -177,6 +177,7 @@ func (c *Cluster) keepClear(ctx context.Context) {
 		err := c.clear(try, toServe)
 		cancel()
 		if err != nil {
+			c.noteObstacle(ctx, err)
 			_ = backoff.Sleep(ctx, backoff.Jitter(maxEvidencePause))
 		}
 	}

@@ -305,32 +305,6 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	return nil
 }
 
-// An obstacle is why this node could not roll forward from an era.
-type obstacle struct {
-	era Era
-	err error
-}
-
-func (c *Cluster) noteObstacle(ctx context.Context, err error) {
-	if ctx.Err() != nil {
-		return
-	}
-	era, _ := c.CurrentEra()
-	c.obstacle.Store(&obstacle{era, err})
-	c.complaints.Do(func() {
-		c.log.Warn("cannot check the catalog against the newest segments, so nothing is served; will retry", "error", err)
-	})
-}
-
-// Ready returns why the node has failed to roll forward, for as long as that keeps it from serving. It never blocks.
-func (c *Cluster) Ready() error {
-	era, _ := c.CurrentEra()
-	if last := c.obstacle.Load(); last != nil && last.era == era && !c.mayServe() {
-		return last.err
-	}
-	return nil
-}
-
 // beginEra ends the time between two, in which no producer id is taken.
 func (c *Cluster) beginEra(ctx context.Context, commit CommitFunc) error {
 	skip, err := c.skipProducerIDs(ctx)
