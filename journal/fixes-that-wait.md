@@ -5,5 +5,4 @@ so they are kept in the history and are not in the tree. Apply one with `git che
 
 | Commits | What they do | Look at first |
 |---|---|---|
-| `391b6e78..55205dad` | No read from a rolled-back catalog that takes no writes. With 200 brokers in virtual time, writes return 10 s after the catalog, where they took 63. Blocks outlast a run. Doubts and lapses become one state machine, and what served an outside etcd goes | It overlaps later fixes of the knock and of a node's start. Five tests of doubts were changed |
 | `391b6e78..da4aead6` | A commit compares the revision of the rights. A connection that is older than a re-created topic is refused once | That refusal fails one call of a healthy admin client, which Kafka would take. Three tests now demand it |

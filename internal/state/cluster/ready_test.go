@@ -45,9 +45,9 @@ func TestANodeIsNotReadyWhileItsCheckOfTheBucketHangs(t *testing.T) {
 		}
 
 		close(storeIsBack)
-		<-m.ended
+		ended := <-m.ended
 		if err := m.Ready(); !errors.Is(err, ErrRestarted) {
-			t.Errorf("once its run has ended: %v", err)
+			t.Errorf("once its run has ended with %v: %v", ended, err)
 		}
 	})
 }
