@@ -31,7 +31,11 @@ import (
 )
 
 const (
-	grace = 8 * time.Second
+	grace          = 8 * time.Second
+	shortRetention = 20 * time.Second
+
+	// Events a second.
+	heavy, light = 4000, 200
 
 	merged  = "tarn_merge_files_total"
 	expired = "tarn_commit_expired_files_total"
@@ -41,7 +45,7 @@ const (
 func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	c := loadUnderFaults(t, 0, merged, swept)
+	c := loadUnderFaults(t, heavy, 0, merged, swept)
 	awaitBucket(t, c, func(r check.Report) error {
 		if r.FileBytes == 0 {
 			return errors.New("the tables have no files")
@@ -79,10 +83,21 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 	}
 }
 
+// A merged file spans a quarter of the retention at most. Compactors that are behind fold more than
+// that at once, and rightly merge nothing. So only a light load is sure to have merges meet expiry.
+func TestEveryPromiseHoldsWhileFilesAreMergedAndExpire(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	awaitNearlyEmpty(t, loadUnderFaults(t, light, shortRetention, merged, expired, swept))
+}
+
 func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	c := loadUnderFaults(t, 20*time.Second, merged, expired, swept)
+	awaitNearlyEmpty(t, loadUnderFaults(t, heavy, shortRetention, expired, swept))
+}
+
+func awaitNearlyEmpty(t *testing.T, c *harness.Cluster) {
 	// What stays is each table's empty snapshot, its starts and their spare, producers' state for a day, and the catalog's backups.
 	const bytesForATable = 16 << 10
 	kinds, store := regexp.MustCompile(`^(tables/[^/]+)/(?:metadata|index)/.*(\.metadata\.json|-list\.avro|-m0\.avro|\.starts|\.starts-spare)$`), c.Store()
@@ -117,11 +132,11 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 // loadUnderFaults runs Larkfield's traffic while compactors are killed, paused and
 // duplicated, and audits the cluster all the while. Each of the counters must
 // have moved during the faults.
-func loadUnderFaults(t *testing.T, retention time.Duration, counters ...string) *harness.Cluster {
+func loadUnderFaults(t *testing.T, rate float64, retention time.Duration, counters ...string) *harness.Cluster {
 	c := harness.Start(t, harness.Options{Compactors: 2, Grace: grace})
 	moved, audits := map[string]bool{}, 0
 	cfg := load.For(c.Info())
-	cfg.Rate, cfg.Producers, cfg.Partitions, cfg.Seed = 4000, 10, 400, 5
+	cfg.Rate, cfg.Producers, cfg.Partitions, cfg.Seed = rate, 10, 400, 5
 	cfg.Duration, cfg.Retention, cfg.Grace, cfg.Untimed = 70*time.Second, retention, grace, true
 	cfg.During = func(ctx context.Context) {
 		var auditing sync.WaitGroup
