@@ -50,9 +50,18 @@ catalog) exec taskset --cpu-list %[2]s %[1]q "$@" ;;
 esac
 `
 
+// A shape is the size of a fleet and of its load.
+type shape struct {
+	brokers, compactors, stores int
+	brokersPerMachine           int
+	brokerMiB, compactorMiB     int
+	partitions, producers       int
+}
+
 // A fleet is a cluster that has never had any traffic.
 type fleet struct {
 	t       *testing.T
+	shape   shape
 	cluster *up.Cluster
 	info    up.Info
 	meter   meter
@@ -62,7 +71,16 @@ type fleet struct {
 // share scales one of the full fleet's figures to -brokers.
 func share(full float64) float64 { return full * float64(*brokers) / fullBrokers }
 
+// startFleet starts the main job's fleet, scaled to -brokers.
 func startFleet(t *testing.T) *fleet {
+	return startShape(t, shape{
+		brokers: *brokers, compactors: max(int(share(fullCompactors)), len(zones())), stores: max(int(share(fullStores)), 4),
+		brokersPerMachine: brokersPerMachine, brokerMiB: brokerMiB, compactorMiB: compactorMiB,
+		partitions: int(share(fullPartitions)), producers: int(share(fullProducers)),
+	})
+}
+
+func startShape(t *testing.T, s shape) *fleet {
 	tier.Fleet(t)
 	// One disk would stall under the syncs of twenty store nodes.
 	dir, err := os.MkdirTemp("/dev/shm", "tarn-fleet-")
@@ -74,27 +92,27 @@ func startFleet(t *testing.T) *fleet {
 
 	cluster, err := up.Start(t.Context(), up.Config{
 		Binary: script, Dir: dir, PortBase: firstPort, Seed: *seed, Grace: grace, Zones: zones(),
-		Brokers: *brokers, Compactors: max(int(share(fullCompactors)), len(zones())), Stores: max(int(share(fullStores)), 4), Catalogs: 3,
+		Brokers: s.brokers, Compactors: s.compactors, Stores: s.stores, Catalogs: 3,
 		Flags: map[up.Role][]string{
-			up.Broker:    {"--memory-mib", strconv.Itoa(brokerMiB)},
-			up.Compactor: {"--memory-mib", strconv.Itoa(compactorMiB)},
+			up.Broker:    {"--memory-mib", strconv.Itoa(s.brokerMiB)},
+			up.Compactor: {"--memory-mib", strconv.Itoa(s.compactorMiB)},
 		},
 		Env:     map[up.Role][]string{up.Catalog: {"GOMAXPROCS=6"}}, // as on the fleet's machines
-		NodeEnv: placeBroker,
+		NodeEnv: s.placeBroker,
 	})
 	harness.Must(t, err)
-	f := &fleet{t: t, cluster: cluster, info: cluster.Info()}
+	f := &fleet{t: t, shape: s, cluster: cluster, info: cluster.Info()}
 	t.Cleanup(func() { f.stop(dir) })
 	return f
 }
 
 // placeBroker returns the launcher's variables. Zones take brokers in turn, and a machine lies in one zone.
-func placeBroker(name string) []string {
+func (s shape) placeBroker(name string) []string {
 	var n int
 	if _, err := fmt.Sscanf(name, "broker-%d", &n); err != nil {
 		return nil
 	}
-	machine := fmt.Sprint(zones()[n%len(zones())], n/len(zones())/brokersPerMachine)
+	machine := fmt.Sprint(zones()[n%len(zones())], n/len(zones())/s.brokersPerMachine)
 	return []string{"FLEET_MACHINE=" + machine, fmt.Sprint("FLEET_GROUP=", firstGroup+n)}
 }
 
@@ -120,7 +138,7 @@ func (f *fleet) drive(workload load.Workload, rate float64, duration time.Durati
 	defer cancel()
 	config := f.startClients(ctx, clients{
 		Cluster: f.info, Workload: workload, Rate: rate, Duration: duration, Seed: *seed,
-		Producers: int(share(fullProducers)), Partitions: int(share(fullPartitions)),
+		Producers: f.shape.producers, Partitions: f.shape.partitions,
 	})
 	f.t.Logf("the progress below is that of one of %d processes of clients", clientProcesses)
 	config.OnViolation = func(v verify.Violation) { f.t.Errorf("a promise is broken: %+v", v) } // also in a run without a report
