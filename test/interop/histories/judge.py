@@ -246,6 +246,10 @@ class Judge:
                     for i in range(row.writer + 1, reader + 1):
                         value = self.carry(value, i - 1, i, zeros and (all_defaults or i == reader), all_defaults or i == reader)
                     self.readings[key].append(value)
+            # The last version of the row's own format reads it as a decoder does, and the reader's format takes over from that.
+            last = max((i for i in range(row.writer, reader) if self.versions[i].format == self.versions[row.writer].format), default=row.writer)
+            if self.versions[last].format != self.versions[reader].format:
+                self.readings[key].append(self.carry(self.carry(row.own, row.writer, last, False), last, reader, False))
             # A row of another format may be matched by name with any version of the reader's own.
             for i, version in enumerate(self.versions[:reader]):
                 if version.format == self.versions[reader].format != self.versions[row.writer].format:
