@@ -32,11 +32,22 @@ dropped `optional` and stayed null, and a null record that became a struct when 
 | 1069 | Under a later Avro schema, an absent Protobuf field showed the zero of a reader that no longer reads it | Fixed |
 | 1096, 1116 | Bytes were hex in the text of a record or a union | Fixed |
 | 1205, 1238 | A declared number became text because its name is an id's | Fixed: withheld, but for one JSON `number` |
-| 1140 | An Avro alias that is also a name is ignored. The judge lets each decoder's answer pass there, and saw only the old name | Open, and wrong |
+| 1140 | An Avro alias that is also a name is ignored. The judge lets each decoder's answer pass there, and saw only the old name | Fixed: see below |
 | 1102, 1103, 1211 | A name stays away: a JSON map that becomes an object, and plain JSON before a union | Open |
 | 1021 | Spark refuses a query when a backfill ends between its analysis and its run | Open. It comes at random, so the short form reads with DuckDB alone |
 
 The generator also gave two fields one alias. The registry refuses that, as the specification does, so it is no longer generated.
+
+**Seeds 2000 to 2499,** with DuckDB, gave seven finds, of five causes.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 2420, 1140 | The parser dropped an alias that is also a name, because the library refuses it | It is masked for the library. An alias comes first, as in Java, unless the writer's field declares it too: Java cannot read such a schema with itself |
+| 2164, 2468 | A field matched two of a writer's, by name and by alias, and took the first | Withheld. Java fails, and fastavro takes whichever is written last |
+| 2281 | A copy into a former name's `int` left a large value out. The name returned and widened the column, and since the Fill was the same, no row was shredded again | Widening a column that a copy did not fit is a change. An `int` that went through `float` to `double` had stayed rounded in the same way |
+| 2017 | Under an Avro reader, a Protobuf `bool` was still converted by the last Protobuf version | Once another format has taken over, rows keep their own values, so this name is withheld |
+| 2300 | An Avro alias skipped a version, and the topic then went to Protobuf | The judge was wrong. It followed a row version by version, and lacked the reading that the last Avro version's decoder gives |
+| 2426 | As 1102 | Open |
 
 **The five cases that pass.** One was a wrong answer: a Protobuf field that gained `optional` kept its zeros, so the same bytes gave 0 in an old row and null in a new one, and `count` and `avg` differed from a consumer's.
 A copy now leaves that value out (`Fill.Unset`), and the judge no longer allows it. Withholding was the alternative, and would have cost a name for an everyday change.

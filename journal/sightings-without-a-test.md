@@ -56,15 +56,3 @@ At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledge
 - By reading, two seconds of other brokers' writes turn off the check of disputed routing for ten minutes, and a Spark stream with `availableNow` cannot restart once its first snapshot has expired.
 - After a restore from a file, inferred columns lose their names until a backfill. With a catalog that takes 0.7 s, some zones mostly get `NOT_LEADER_OR_FOLLOWER`.
 - On Amazon, segments' names cannot spread over S3's partitions, and the sweep lists all tables in one stream. The store's address for the vote on time is wrong in China. A load of a table ignores `snapshots=refs`.
-
-## Random histories of schemas
-
-Of 500 new histories, read by DuckDB alone, seven disagreed with the stock decoders. None is diagnosed, and the judge may be wrong in some.
-`go test ./test/interop -run RandomHistories -histories 1 -first-history SEED` plays one.
-
-| Seeds | What was seen |
-|---|---|
-| 2017, 2300 | A name shows a value, with no error, where no decoder gives one |
-| 2281 | A map's value of 9007199254740993 is null, with no error |
-| 2164, 2420, 2468 | An old name is still shown, though later rows have the field under a new one |
-| 2426 | A name is withheld, though a decoder defines it for every writer |

@@ -193,13 +193,38 @@ func (b *builder) buildNamed(node object, kind, namespace string) *Type {
 		}
 	}
 	for _, f := range t.fields {
-		// A field's own name comes before any alias, so one that is also a name says nothing.
-		if slices.ContainsFunc(f.aliases, func(alias string) bool { return names[alias] }) {
-			f.aliases = slices.DeleteFunc(f.aliases, func(alias string) bool { return names[alias] })
-			f.source["aliases"] = f.aliases
-		}
+		f.maskAliases(names)
 	}
 	return t
+}
+
+// maskAliases hides from the library each alias that is also a field's name, since it refuses those. Comparisons do without them.
+func (f *field) maskAliases(names map[string]bool) {
+	var kept []string
+	masked := []string{} // the library takes no null
+	for _, alias := range f.aliases {
+		if !names[alias] {
+			kept = append(kept, alias)
+		} else if alias != f.name {
+			masked = append(masked, aliasMask(f.name)+alias)
+		}
+	}
+	if len(kept) < len(f.aliases) {
+		slices.Sort(masked)
+		f.aliases = kept
+		f.source["aliases"] = append(slices.Compact(masked), kept...)
+	}
+}
+
+// aliasMask begins no name, and differs between fields.
+func aliasMask(fieldName string) string { return "\x00" + fieldName + "\x00" }
+
+// Aliases returns those of a field from a Parser's schema, as they were written.
+func Aliases(f *avro.SchemaField) (aliases []string) {
+	for _, alias := range f.Aliases {
+		aliases = append(aliases, strings.TrimPrefix(alias, aliasMask(f.Name)))
+	}
+	return aliases
 }
 
 func (b *builder) buildField(source object, namespace string) *field {

@@ -155,7 +155,7 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 		}
 		if t.Record != 0 && w.declares {
 			field := &n.Fields[i]
-			child.declared = &declaration{names: append([]string{child.Name}, field.Aliases...), defaulted: field.Default != nil}
+			child.declared = &declaration{names: append([]string{child.Name}, avroschema.Aliases(field)...), defaulted: field.Default != nil}
 			child.declared.defaultsToNull = field.HasDefault && field.Default == nil
 			child.declared.field = func() *avro.SchemaField { return field }
 		}

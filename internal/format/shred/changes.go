@@ -69,6 +69,25 @@ func (l Layout) changedFills(old Layout, plans int) (ids []int) {
 	return sortedSet(ids)
 }
 
+// widenedCopies returns the columns that l has widened, and into which old's Fills have copied from one that they did
+// not hold. Those Fills stay the same, but they have rounded some values, or left them out.
+func widenedCopies(old Layout, tree *column.Tree) (ids []int) {
+	before, err := column.NewTree(old.Columns())
+	if err != nil {
+		return nil
+	}
+	for _, f := range old.Fills {
+		was, from, is := typedNode(before, f.Column), typedNode(before, f.From), typedNode(tree, f.Column)
+		if was == nil || from == nil || is == nil || was.Nested() {
+			continue
+		}
+		if was.Type() != is.Type() && !was.Holds(from.Column) {
+			ids = append(ids, f.Column)
+		}
+	}
+	return ids
+}
+
 // changedEchoes is changedFills for JSON, whose rows need no Fill: see echo.go.
 func (l Layout) changedEchoes(old Layout) (ids []int) {
 	if len(old.Typed) == 0 {

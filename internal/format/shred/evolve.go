@@ -39,6 +39,8 @@ type Schema struct {
 	OrderID int
 	// FormerVersions are the places that it had before it was deleted and registered again.
 	FormerVersions []int
+	// PrecedesForgotten says that the registry may have forgotten versions that came after it. Only Relate needs it.
+	PrecedesForgotten bool
 	// NamedOnly is for a schema from outside the topic's subject. It describes only the values that name it.
 	NamedOnly bool
 	// GUID, if set, lets events name the schema by that too. It needs Layout.Extra.

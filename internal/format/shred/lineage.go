@@ -16,6 +16,7 @@ import (
 
 // protobufFields takes a number under a new name for the same field, unless a version
 // between the two has dropped it, or it is encoded in another way. Then it has been reused.
+// It sets each member's unproven.
 func (r *relater) protobufFields(versions []*version) [][]*member {
 	var parents []occurrence
 	var members []*member
@@ -24,25 +25,37 @@ func (r *relater) protobufFields(versions []*version) [][]*member {
 		members = append(members, v.members...)
 	}
 	usedSince := map[*Field]int{} // the place in the order of registration from which its number has been in every version
+	unproven := map[*Field]int{}
 	var previous map[int32]*Field
 	ordered := r.asRegistered(parents)
 	for i, parent := range ordered {
 		// Few versions rename anything, and only those need the others' texts.
-		between := sync.OnceValue(func() []protoreflect.FieldDescriptors { return r.unplannedBetween(ordered[i-1], parent) })
+		between := sync.OnceValues(func() ([]protoreflect.FieldDescriptors, bool) { return r.unplannedBetween(ordered[i-1], parent) })
 		current := map[int32]*Field{}
 		for _, f := range parent.stored.value().Fields {
 			lacksNumber := func(fields protoreflect.FieldDescriptors) bool {
 				return fields.ByNumber(protoreflect.FieldNumber(f.Number)) == nil
 			}
 			before := previous[f.Number]
-			if before == nil || before.Name != f.Name && slices.ContainsFunc(between(), lacksNumber) {
-				usedSince[f] = i
-			} else {
+			usedSince[f] = i
+			if before != nil {
 				usedSince[f] = usedSince[before]
+				unproven[f] = unproven[before]
+			}
+			if before != nil && before.Name != f.Name {
+				switch others, isComplete := between(); {
+				case slices.ContainsFunc(others, lacksNumber):
+					usedSince[f] = i
+				case !isComplete:
+					unproven[f]++
+				}
 			}
 			current[f.Number] = f
 		}
 		previous = current
+	}
+	for _, m := range members {
+		m.unproven = unproven[m.stored]
 	}
 	return groupBy(members, func(m *member) []string {
 		f := m.stored
@@ -55,23 +68,26 @@ const compileCostBytes = 16 << 10
 
 // unplannedBetween returns the fields that one message has in each version between two that follow each
 // other in the table. Those were deleted before the topic was made, or no value has named the message under them.
-func (r *relater) unplannedBetween(older, newer occurrence) (versions []protoreflect.FieldDescriptors) {
+// It reports false if there may have been more, which the registry has forgotten or which are too dear to read.
+func (r *relater) unplannedBetween(older, newer occurrence) (versions []protoreflect.FieldDescriptors, isComplete bool) {
 	after, before := r.schemas[r.layout.Plans[older.plan].SchemaID], r.schemas[r.layout.Plans[newer.plan].SchemaID]
+	isComplete = !after.PrecedesForgotten && !before.PrecedesForgotten
 	if (after.Version == 0) != (before.Version == 0) { // they are of different subjects
-		return nil
+		return nil, isComplete
 	}
 	first, _ := slices.BinarySearchFunc(r.protobufSchemas, after, byVersion)
 	end, _ := slices.BinarySearchFunc(r.protobufSchemas, before, byVersion)
-	for i := first + 1; i < end && r.bytesLeft >= 0; i++ {
+	for i := first + 1; i < end; i++ {
 		r.bytesLeft -= compileCostBytes
 		if !r.mayParse(r.protobufSchemas[i]) {
+			isComplete = false
 			continue
 		}
 		if m := findMessage(r.protobufSchemas[i], newer.message, newer.path); m != nil {
 			versions = append(versions, m.Fields())
 		}
 	}
-	return versions
+	return versions, isComplete
 }
 
 // protobufHistory returns the Protobuf schemas byVersion, each once for every place that it has had.

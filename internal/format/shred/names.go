@@ -1,6 +1,7 @@
 package shred
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -398,7 +399,9 @@ func setOf(ids []int) map[int]bool {
 	return set
 }
 
-func sortedSet(ids []int) []int { return slices.Compact(slices.Sorted(slices.Values(ids))) }
+func sortedSet[T cmp.Ordered](items []T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(items)))
+}
 
 // memberOf returns the id of the member of a struct that n is, or is an element, key or value of.
 func memberOf(n *column.Node) int {

@@ -110,7 +110,8 @@ func (r *relater) declarationsOf(plan int, s Schema) *Field {
 		return parseDeclarations(s)
 	}
 	r.avroBytes += s.textBytes()
-	if o, known := r.outlines[plan]; known && (r.hasMuchText || !s.isParsable()) {
+	isOutdated := r.old.isOutdated() // an earlier Edition's outlines tell less
+	if o, known := r.outlines[plan]; known && (r.hasMuchText && !isOutdated || !s.isParsable()) {
 		return o.asParsed(stored, parse)
 	}
 
@@ -118,7 +119,7 @@ func (r *relater) declarationsOf(plan int, s Schema) *Field {
 	// memory stays bounded, only the outline is kept of one that lies far back.
 	var parsed *Field
 	isFarBack := r.avroBytes > maxRelatedBytes
-	if isFirstLook := plan >= r.layout.Related; !isFirstLook {
+	if isFirstLook := plan >= r.layout.Related || isOutdated; !isFirstLook {
 		parsed = parse()
 	} else if s.isParsable() && (!isFarBack || r.outlineBytes <= maxUnpackedBytes) {
 		parsed = parseDeclarations(s)

@@ -121,7 +121,8 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 	r.layout.Outlines = r.packedOutlines()
 	r.layout.Fills = joinFills(r.added)
 	r.layout.Lacking = sortedSet(r.membersOf(r.lacking))
-	r.noteGains(old, slices.Concat(changed, r.layout.changedFills(old, len(old.Plans)), r.layout.changedEchoes(old)))
+	changed = slices.Concat(changed, r.layout.changedFills(old, len(old.Plans)), r.layout.changedEchoes(old), widenedCopies(old, r.tree))
+	r.noteGains(old, changed)
 	if !maps.Equal(r.layout.doubtedUnits(), old.doubtedUnits()) || r.layout.namesMoreNumbers(old) {
 		r.layout.reread(l.Version)
 	}

@@ -29,6 +29,7 @@ type version struct {
 	byKey    map[string]*member
 	byNumber map[int32]*member
 	takers   map[string][]*member // by each of their aliases and former names
+	passed   map[*member]bool     // see passesOn
 }
 
 // A member is a field or a branch of one version.
@@ -42,6 +43,7 @@ type member struct {
 	formerNames []string // that it had, or had aliases for, in the versions before
 	inherited   *member  // the last of those to give it a default
 	lineage     int      // Protobuf: the same for all versions of one field
+	unproven    int      // Protobuf: counts the new names of its number so far that may have been new fields
 }
 
 // A reading is what a reader's member finds in the rows of a version. The zero reading is a null.
@@ -70,6 +72,7 @@ func (r *relater) newVersion(target *column.Node, o occurrence) *version {
 		occurrence: o, language: r.languageOf(o.plan), isUnion: o.stored.value().Wire == wireUnion,
 		isNative: !o.lent && !o.isShifted() && o.stored.Column == target.ID,
 		byName:   map[string]*member{}, byKey: map[string]*member{}, byNumber: map[int32]*member{}, takers: map[string][]*member{},
+		passed: map[*member]bool{},
 	}
 	for _, field := range o.members() {
 		if v.isUnion && field.stored.Wire == wireNull {
@@ -228,6 +231,8 @@ func readByNumber(f *member, writer *version) reading {
 	switch {
 	case m != nil && m.stored.Implicit && (f.stored.Implicit || m.stored.Default != nil) && !bytes.Equal(m.stored.Default, f.stored.Default):
 		return reading{doubtful: []*member{m}} // no cell tells whether it was absent, and so has the other default, or none
+	case m != nil && m.lineage == f.lineage && m.unproven != f.unproven && m.stored.Name != f.stored.Name:
+		return reading{doubtful: []*member{m}}
 	case m != nil && (m.lineage == f.lineage || m.stored.Name == f.stored.Name || writer.lent):
 		return reading{from: m}
 	case m != nil && encodingOf(m.stored) == encodingOf(f.stored):
@@ -239,35 +244,25 @@ func readByNumber(f *member, writer *version) reading {
 }
 
 func (r *relater) readByName(f *member, writer *version) reading {
-	hasDecoder := f.family == writer.family
-	own := writer.byName[f.stored.Name]
-	if folded := writer.byKey[f.key]; own == nil && folded != nil && f.stored.Column != 0 && folded.stored.Column != 0 {
-		own = folded // names in SQL have no case, so one that changes only in that needs no alias
+	if f.family != writer.family {
+		return r.readOtherFormat(f, writer)
+	}
+	if got, found := readByAlias(f, writer); found {
+		return got
 	}
 
 	// A default comes before a name that only an earlier version has an alias for, as it does in Avro's decoders.
-	names := f.aliases
-	if !hasDecoder || !f.isReadWithout() {
-		names = slices.Concat(names, f.formerNames)
-	}
-	var others []*member
-	for _, name := range names {
-		if m := writer.byName[name]; m != nil && m != own {
-			others = append(others, m)
-		}
-	}
-
 	switch {
-	case !hasDecoder:
-		return r.readOtherFormat(f, writer, own, others)
-	case own != nil && !isTaken(own, f):
-		return reading{from: own}
-	case len(others) > 0:
-		return reading{from: others[0]}
 	case f.hasDefault():
 		return reading{defaultOf: f}
 	case f.isReadWithout():
 		return reading{}
+	}
+
+	for _, name := range f.formerNames {
+		if m := writer.byName[name]; m != nil {
+			return reading{from: m}
+		}
 	}
 
 	// The writer may be a later version that was deleted, or that the reader was registered again after.
@@ -287,20 +282,17 @@ func (r *relater) schemaIDOf(plan int) int {
 	return r.layout.Plans[plan].SchemaID
 }
 
-// isTaken reports whether a writer's member is another field of the reader's than its namesake f.
-func isTaken(m, f *member) bool {
-	return slices.ContainsFunc(f.in.takers[m.stored.Name], func(taker *member) bool {
-		isDeclared := slices.Contains(taker.aliases, m.stored.Name) || !taker.isReadWithout()
-		return taker != f && isDeclared && m.in.byName[taker.stored.Name] == nil
-	})
-}
-
-// readOtherFormat is readByName for rows that no decoder reads. own and others are their members with f's names.
-func (r *relater) readOtherFormat(f *member, writer *version, own *member, others []*member) reading {
+// readOtherFormat is readByName for rows that no decoder reads.
+func (r *relater) readOtherFormat(f *member, writer *version) reading {
+	own := f.namesakeIn(writer)
+	others := writer.membersNamed(slices.Concat(f.aliases, f.formerNames), own)
 	// The rows may have a field that still goes by such a name.
-	isInUse := func(m *member) bool { return f.in.byName[m.stored.Name] != nil }
+	isInUse := f.in.hasNamesake
+	isRival := func(m *member) bool {
+		return !isInUse(m) && (writer.language == JSON || slices.Contains(f.aliases, m.stored.Name))
+	}
 	switch {
-	case own != nil && writer.language == JSON && slices.ContainsFunc(others, func(m *member) bool { return !isInUse(m) }):
+	case own != nil && slices.ContainsFunc(others, isRival):
 		return reading{doubtful: append(others, own)} // each event may have either, or both
 	case own != nil:
 		return reading{from: own}
@@ -398,7 +390,7 @@ func (r *relater) resolve(g *group, versions []*version) {
 		if reader == nil {
 			got.from = renamed[writer]
 		}
-		// Once the topic has another format, no decoder reads these rows, and they keep their own nulls and zeros.
+		// Once the topic has another format, no decoder reads these rows, and they keep their own values, nulls and zeros.
 		isSucceeded := reader != nil && readers[0].family != writer.family && r.reads(readers[0].in, writer)
 		r.addReading(g, writer, got, reader, isSucceeded)
 	}
@@ -482,7 +474,7 @@ func (r *relater) successorIn(later *version, readers []*member, successors map[
 				continue
 			}
 			got := r.read(m, f.in)
-			isReused := later.language == Protobuf && later.family == f.family
+			isReused := later.language == Protobuf && later.family == f.family && (m.lineage != f.lineage || m.unproven == f.unproven)
 			isAmongSeveral := !isReused && slices.Contains(got.doubtful, f)
 			isTakenBack := slices.Contains(f.aliases, m.stored.Name) && r.schemaIDOf(f.plan) > r.schemaIDOf(later.plan)
 			if got.from == f || isAmongSeveral || isTakenBack {
@@ -498,12 +490,10 @@ func (r *relater) addReading(g *group, writer *version, got reading, reader *mem
 	g.doubtful = append(g.doubtful, got.doubtful...)
 	if got.from != nil {
 		s := donor{occurrence: got.from.occurrence, in: writer}
-		if reader != nil && reader.family == writer.family {
+		if reader != nil && reader.family == writer.family && !isSucceeded {
 			s.isInteger = isReadAsInteger(s.leaf().stored, reader.leaf().stored)
 			s.symbols = r.recodedSymbols(s.leaf(), reader.leaf(), s.isInteger)
-			if !isSucceeded {
-				s.followPresence(reader)
-			}
+			s.followPresence(reader)
 		}
 		g.donors = append(g.donors, s)
 	}

@@ -70,14 +70,3 @@ func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
 	newNamedTable(t).fold(`{"n":1.5}`).register(avroField("n", `"long"`)).fold("\x01\x06", "\x01\x82\x80\x80\x80\x80\x80\x80\x80\x20").
 		backfill().want("n", "away").want("n_string", "string: 1.5 3 1152921504606846977")
 }
-
-func TestAnAvroFieldThatIsRenamedToAnothersFormerNameLosesItsOwn(t *testing.T) {
-	first := avroVersion(`{"name":"price","type":"int"},{"name":"total","type":"int"}`)
-	second := avroVersion(`{"name":"net","type":"int","aliases":["price"]},{"name":"price","type":"int","aliases":["total"]}`)
-	x := newNamedTable(t, first).fold("\x01\x02\x04").register(second).fold("\x02\x06\x08").backfill()
-	var verdict error
-	if x.namedColumn("total") != 0 {
-		verdict = errors.New("the old name is still shown")
-	}
-	knownbug.Shows(t, verdict)
-}

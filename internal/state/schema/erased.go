@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -13,6 +14,8 @@ import (
 // that another subject had first keeps its lower one.
 
 // maxErased bounds the places that a subject keeps, since each of its changes writes them all. The oldest go first.
+//
+// Invariant: a subject that has had this many keeps this many, until it starts afresh. That tells a table that some may be gone.
 const maxErased = 1000
 
 // history returns all the versions that s is known to have had, the oldest first.
@@ -47,6 +50,35 @@ func (s *Set) protobufBeside(some map[ID]bool) (ids []ID) {
 	return ids
 }
 
+// precedeForgotten returns the ids of those Protobuf schemas after which a version may have come that has left no place.
+// Those are older than all that a full subject still has of its erased versions, or have lost their own places.
+func (s *Set) precedeForgotten(name string, schemas map[int]shred.Schema) map[int]bool {
+	unplaced, precede := map[int]bool{}, map[int]bool{}
+	for id, schema := range schemas {
+		if schema.Type == shred.Protobuf && schema.Version == 0 {
+			unplaced[id] = true
+		}
+	}
+	subjects := []*Subject{s.Subject(name)}
+	if len(unplaced) > 0 {
+		subjects = s.Subjects()
+	}
+	for _, subject := range subjects {
+		for _, v := range subject.history() {
+			schema, isGiven := schemas[int(v.ID)]
+			if !isGiven || schema.Version != 0 && subject.Name != name {
+				continue
+			}
+			delete(unplaced, schema.ID)
+			if len(subject.Erased) >= maxErased && v.Number < subject.Erased[0].Number {
+				precede[schema.ID] = true
+			}
+		}
+	}
+	maps.Copy(precede, unplaced)
+	return precede
+}
+
 // noteErased has e's subject keep the places of the versions that e takes out of it.
 func (s *Set) noteErased(e edit) {
 	subject := e.subject
@@ -67,6 +99,7 @@ func (s *Set) noteErased(e edit) {
 	// A table orders schemas by their last places, and asks which others came between two
 	// of those. So from one last place to the next, a schema needs no more than one.
 	seen, placed := map[ID]bool{}, map[ID]bool{}
+	isFull := len(s.Subject(subject.Name).Erased) >= maxErased
 	for _, v := range slices.Backward(s.Subject(subject.Name).history()) {
 		if !seen[v.ID] {
 			seen[v.ID] = true
@@ -75,7 +108,7 @@ func (s *Set) noteErased(e edit) {
 		switch key := [2]int{v.Number, int(v.ID)}; {
 		case remains[key]:
 			delete(remains, key) // an erased place before it may have the same number and id
-		case s.isProtobuf(v.ID) && !placed[v.ID] && len(subject.Erased) < maxErased:
+		case (isFull || s.isProtobuf(v.ID) && !placed[v.ID]) && len(subject.Erased) < maxErased:
 			// The numbers from nextNumber on will be given out again, to later versions.
 			subject.Erased = append(subject.Erased, Version{Number: min(v.Number, nextNumber), ID: v.ID, State: Purged})
 		}

@@ -148,6 +148,55 @@ func TestAProtobufNumberThatNoRegisteredVersionDroppedIsAnotherField(t *testing.
 	knownbug.Shows(t, verdict)
 }
 
+// Rows of retries may or may not have cents, so neither name may be shown.
+func TestARenameAcrossForgottenVersionsGivesNeitherName(t *testing.T) {
+	r := New(newConfig())
+	must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
+	register := func(subject, fields string) Registered {
+		return must(r.Register(ctx, subject, Draft{Type: shred.Protobuf, Text: `syntax = "proto3";` + fmt.Sprintf(loneOrder, fields)}))
+	}
+	first := register("orders-value", orderVersions["retries"])
+	second := register("orders-value", orderVersions["cents"])
+	third := register("orders-value", orderVersions["cents"]+"int32 note = 3;")
+	wantNames := func(s *Set, want string) {
+		t.Helper()
+		old := shred.Layout{Extra: true}
+		layout := must(shred.Evolve(old, []shred.Schema{s.forTable(first.ID, s.byID[first.ID]), s.forTable(second.ID, s.byID[second.ID])}))
+		shown, _ := shred.Relate(old, layout, s.relatable(layout, "orders-value")).Shown(shred.Naming{})
+		var names []string
+		for _, c := range shown {
+			names = append(names, c.Name)
+		}
+		if got := strings.Join(names, " "); got != want {
+			t.Errorf("the table has %s; want %s", got, want)
+		}
+	}
+	withSubject := func(change func(*Subject)) *Set {
+		s := must(r.Latest(ctx))
+		subject := s.copyOf("orders-value")
+		change(subject)
+		return &Set{byID: s.byID, subjects: map[string]*Subject{subject.Name: subject}}
+	}
+	erased := func(count, number int) *Set {
+		return withSubject(func(s *Subject) { s.Erased = slices.Repeat([]Version{{number, third.ID, Purged}}, count) })
+	}
+	const renamed, withheld = "id retries_int cents", "id retries_int cents_int"
+	wantNames(erased(maxErased-1, 4), renamed)
+	wantNames(erased(maxErased, 4), withheld)
+	wantNames(erased(maxErased, 1), renamed) // what is forgotten came before both
+	wantNames(withSubject(func(s *Subject) { s.Versions = nil }), withheld)
+}
+
+func TestASubjectThatHasForgottenPlacesStaysFull(t *testing.T) {
+	subject := &Subject{Name: "orders-value", Versions: []Version{{1, 1, Live}}, Erased: slices.Repeat([]Version{{2, 2, Purged}}, maxErased)}
+	s := &Set{byID: map[ID]*Schema{2: {Type: shred.Protobuf}}, subjects: map[string]*Subject{subject.Name: subject}}
+	e := edit{subject: s.copyOf(subject.Name)}
+	s.noteErased(e)
+	if len(e.subject.Erased) != maxErased {
+		t.Errorf("it keeps %d places, so no table can tell that there were more", len(e.subject.Erased))
+	}
+}
+
 func TestASubjectKeepsNoNeedlessPlaceOfAnErasedSchemaAndNoneOnceItStartsAfresh(t *testing.T) {
 	r := New(newConfig())
 	register := func(version string) Registered {

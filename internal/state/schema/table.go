@@ -231,6 +231,11 @@ func (s *Set) relatable(l shred.Layout, name string) map[int]shred.Schema {
 			add(id, 0)
 		}
 	}
+	for id := range s.precedeForgotten(name, schemas) {
+		given := schemas[id]
+		given.PrecedesForgotten = true
+		schemas[id] = given
+	}
 	return schemas
 }
 
