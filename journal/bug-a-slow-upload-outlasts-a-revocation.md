@@ -13,3 +13,5 @@ The commit itself would have to compare the revision of the ACLs. Every change o
 Withholding only the acknowledgement would hide the write, and not stop it.
 
 **Tests.** `TestABatchIsNotCommittedIfItsRightEndedDuringItsUpload` and `TestTheWritePathIsToldOfARightThatEndedWhileItsBatchWasLate`.
+
+**Since then,** [commits compare the rights](commits-compare-the-rights.md), which closes what was open, and no batch is spared for four seconds.

@@ -82,8 +82,9 @@ type Registry struct {
 	cfg       Config
 	mirror    *catalog.Mirror
 	current   atomic.Pointer[Set]
-	broken    atomic.Pointer[error]  // why the newest keys could not be decoded
-	confirmed atomic.Pointer[moment] // when the last good read began
+	broken    atomic.Pointer[error]     // why the newest keys could not be decoded
+	confirmed atomic.Pointer[moment]    // when the last good read began
+	changed   atomic.Pointer[time.Time] // when this node last saw a change
 	passwords passwords
 	logins    *prometheus.CounterVec
 
@@ -148,6 +149,7 @@ func (r *Registry) take(items []catalog.Item) {
 	if err != nil {
 		r.cfg.Logger.Error("cannot read the users and ACLs; this node will stop serving", "error", err)
 	} else {
+		r.changed.Store(new(time.Now()))
 		close(r.current.Swap(set).replaced)
 	}
 	r.broken.Store(&err)
@@ -227,11 +229,16 @@ func (r *Registry) change(ctx context.Context, plan func(*draft) error) error {
 		if r.cfg.Cluster.ReadOnly() {
 			return cluster.ErrReadOnly
 		}
+		began := time.Now()
 		if err := r.Sync(ctx); err != nil {
 			return err
 		}
+		roundTrip := time.Since(began)
 		d := &draft{from: r.Current(), changed: map[string]*account{}}
 		if err := plan(d); err != nil || len(d.changed) == 0 {
+			return err
+		}
+		if err := r.awaitChangeGap(ctx, roundTrip); err != nil {
 			return err
 		}
 		h := d.from.head

@@ -202,6 +202,7 @@ func (s *sequencers) stored(u *upload, which uint8) {
 	defer s.unlock()
 	for _, o := range u.offers {
 		if !o.settled() {
+			s.judgeRights(o)
 			o.report.Stored = true
 			o.report.Copy = which
 			s.bands[o.band].wait.upload = time.Since(u.flushed)

@@ -2,18 +2,19 @@ package ingest_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func (b *broker) delayStore(put, others time.Duration) {
@@ -55,21 +56,129 @@ func TestABatchIsNotCommittedIfItsRightEndedDuringItsUpload(t *testing.T) {
 	})
 }
 
-func TestABatchIsNotCommittedLongAfterItsRightEndedWhileItsCommitStalled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t).start(1, nil)
-		orders := b.create("orders", 1)
-		expect(t, b.produce(anns(orders, 0)), 0, nil)
-		stallEnds := time.Now().Add(7 * time.Second)
+// follow returns a copy of the users and ACLs that is kept up to date.
+func follow(t *testing.T, cfg access.Config) *access.Registry {
+	users := must(access.Open(t.Context(), cfg))
+	var running sync.WaitGroup
+	running.Go(func() { users.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return users
+}
+
+// A securedRig has two brokers. The first sequences orders, in which ann has one event.
+type securedRig struct {
+	brokers []*broker
+	users   []*access.Registry // of each broker
+	admin   *access.Registry   // of a node whose catalog never stalls
+	orders  *topic.Topic
+}
+
+func newSecuredRig(t *testing.T) *securedRig {
+	r, s := newRig(t), new(securedRig)
+	other := r.start(9, nil)
+	s.admin = follow(t, access.Config{Catalog: r.catalog, Cluster: other.cluster})
+	must(0, s.admin.AddACLs(t.Context(), aclOf("ann", access.Allow)))
+	for seed := range uint64(2) {
+		users := follow(t, access.Config{Catalog: r.catalog, Cluster: other.cluster})
+		s.users = append(s.users, users)
+		s.brokers = append(s.brokers, r.start(seed, func(c *settings) {
+			c.Users = users
+			c.sequencing.Users = users
+		}))
+	}
+	s.orders = s.brokers[0].create("orders", 1)
+	expect(t, s.brokers[0].produce(anns(s.orders, 0)), 0, nil)
+	return s
+}
+
+func aclOf(user string, permission access.Permission) access.ACL {
+	return access.ACL{
+		Principal: access.UserPrefix + user, Host: "*", Permission: permission,
+		Operation: access.Write, Kind: access.TopicKind, Pattern: access.Literal, Name: "orders",
+	}
+}
+
+// submitAnns sends ann's second batch, which is revoked once its broker knows of an ACL that denies her.
+func (s *securedRig) submitAnns(writer int) func() ingest.Batch {
+	done, batches := make(chan struct{}), []ingest.Batch{anns(s.orders, 1)}
+	s.brokers[writer].writer.Submit(&ingest.Request{
+		Batches: batches, Done: func() { close(done) },
+		Revoked: func(*ingest.Batch) bool {
+			return slices.Contains(s.users[writer].Current().ACLs(), aclOf("ann", access.Deny))
+		},
+	})
+	return func() ingest.Batch { <-done; return batches[0] }
+}
+
+// delayCommits holds back each transaction of both brokers, after it has been sent.
+func (s *securedRig) delayCommits(delay func() time.Duration) {
+	for _, b := range s.brokers {
 		b.catalog.SetHook(func(_ context.Context, _ catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
-			time.Sleep(time.Until(stallEnds))
+			time.Sleep(delay())
 			return send()
 		})
-		var verdict error
-		if b.produceUntilRevoked(orders, 0, time.Second).Err == nil {
-			verdict = errors.New("it was acknowledged six seconds after its right had ended")
+	}
+}
+
+func TestABatchIsNotCommittedLongAfterItsRightEndedWhileItsCommitStalled(t *testing.T) {
+	for writer := range 2 {
+		for _, denied := range []string{"ann", "cy"} {
+			t.Run(fmt.Sprint(denied, " is denied, and ann writes to ", writer), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s := newSecuredRig(t)
+					b := s.brokers[writer]
+					expect(t, b.produce(from("bob", event(s.orders, 0, 2, 0))), 1, nil)
+					stallEnds := time.Now().Add(7 * time.Second)
+					s.delayCommits(func() time.Duration { return time.Until(stallEnds) })
+
+					bobs := b.submit(from("bob", event(s.orders, 0, 2, 1)))
+					anns := s.submitAnns(writer)
+					time.Sleep(time.Second)
+					must(0, s.admin.AddACLs(t.Context(), aclOf(denied, access.Deny)))
+
+					expect(t, bobs()[0], 2, nil)
+					events := record.Offset(3)
+					if denied == "ann" {
+						expect(t, anns(), -1, ingest.ErrUnknown)
+					} else {
+						expect(t, anns(), 3, nil)
+						events++
+					}
+					time.Sleep(time.Minute) // for any transaction that is still on its way
+					if end := b.end(s.orders, 0); end != events {
+						t.Errorf("the partition has %d events, want %d", end, events)
+					}
+				})
+			})
 		}
-		knownbug.Shows(t, verdict)
+	}
+}
+
+func TestEventsAreCommittedWhileACLsChangeWithoutAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSecuredRig(t)
+		s.delayCommits(func() time.Duration { return 5 * time.Millisecond })
+		ctx, stop := context.WithCancel(t.Context())
+		var changing sync.WaitGroup
+		defer changing.Wait()
+		defer stop()
+		changing.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				_ = s.admin.AddACLs(ctx, aclOf(fmt.Sprint("user", i%100), access.Allow))
+				_, _ = s.admin.DeleteACLs(ctx, access.Filter{
+					Principal: new(fmt.Sprint(access.UserPrefix, "user", i%100)), Permission: access.Allow,
+					Operation: access.Write, Kind: access.TopicKind, Pattern: access.Literal,
+				})
+				time.Sleep(time.Millisecond)
+			}
+		})
+		before, _ := s.admin.Revision()
+		for i := range int32(20) {
+			expect(t, s.brokers[i%2].produce(from("bob", event(s.orders, 0, 2, i))), record.Offset(1+i), nil)
+		}
+		if after, _ := s.admin.Revision(); after == before {
+			t.Error("no ACL changed meanwhile")
+		}
 	})
 }
 

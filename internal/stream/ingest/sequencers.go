@@ -117,6 +117,9 @@ func (s *sequencers) linkTo(broker int32) *link {
 
 // run looks after the links until ctx ends.
 func (s *sequencers) run(ctx context.Context) {
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	follower.Go(func() { s.followRights(ctx) })
 	for {
 		wait, busy := idleLife, s.busy
 		if s.seekAll() {

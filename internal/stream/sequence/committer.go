@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -34,6 +35,7 @@ type committer struct {
 type step struct {
 	band    lane.Band
 	era     cluster.Era
+	rights  catalog.Revision // by which its batches are allowed; zero if nothing depends on any
 	head    lane.Position
 	entries [][]byte
 	oldest  cluster.Generation
@@ -68,7 +70,8 @@ func stepsThatFit(waiting []step) int {
 	bytes := 0
 	for n, s := range waiting {
 		bytes += s.bytes()
-		if n > 0 && (n == maxTxnParts || bytes > maxTxnBytes || s.era != waiting[0].era) {
+		sameConditions := s.era == waiting[0].era && s.rights == waiting[0].rights
+		if n > 0 && (n == maxTxnParts || bytes > maxTxnBytes || !sameConditions) {
 			return n
 		}
 	}
@@ -121,6 +124,9 @@ func (c *committer) commit(ctx context.Context, steps []step) {
 	if oldest != cluster.NoObjects {
 		txn.If = append(txn.If, cluster.SegmentsAreFresh(oldest))
 	}
+	if rights := steps[0].rights; rights != 0 {
+		txn.If = append(txn.If, access.UnchangedSince(rights))
+	}
 
 	began := time.Now()
 	result, err := c.s.cfg.Cluster.CommitIn(ctx, steps[0].era, oldest, txn)
@@ -149,13 +155,16 @@ func (c *committer) noteTransaction(took time.Duration) {
 	c.took.add(took)
 }
 
-// learnWhy is for a transaction that conflicted: a topic was deleted, or the horizon rose. If these reads fail,
+// learnWhy is for a transaction that conflicted: a topic was deleted, the rights changed, or the horizon rose. If these reads fail,
 // the next one conflicts too and repeats them. They go side by side, since the next deletion waits only a few round trips.
 func (c *committer) learnWhy(ctx context.Context) {
 	cfg := &c.s.cfg
 	var reads sync.WaitGroup
 	reads.Go(func() { _ = cfg.Topics.Sync(ctx) })
 	reads.Go(func() { _ = cfg.Cluster.Sync(ctx) })
+	if cfg.Users.Secured() {
+		reads.Go(func() { _ = cfg.Users.Sync(ctx) })
+	}
 	if fence, err := cfg.Cluster.Fence(ctx); err == nil {
 		c.mu.Lock()
 		c.s.horizon.Store(max(c.s.horizon.Load(), uint32(fence.OldestSegment())))

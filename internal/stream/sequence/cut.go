@@ -21,8 +21,11 @@ func (e *openEntry) needsWriter() bool {
 
 // isOutdated reports whether e's writer has withdrawn a batch since it was made.
 func (e *openEntry) isOutdated() bool {
-	return e.offer != nil && e.encoded == nil && len(e.offer.report.Withdrawn) > e.withdrawn
+	return e.offer != nil && e.encoded == nil && e.hasWithdrawn()
 }
+
+// hasWithdrawn is isOutdated for a claim that may be sealed.
+func (e *openEntry) hasWithdrawn() bool { return len(e.offer.report.Withdrawn) > e.withdrawn }
 
 func (e *openEntry) isCarried() bool { return e.offer.report.Carries == e.claim.Term }
 

@@ -78,6 +78,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // Nobody is no broker's id.
@@ -248,6 +249,8 @@ type Report struct {
 
 	// Withdrawn are the indexes, as in Outcomes, of revoked batches that must not be written. It only grows.
 	Withdrawn []int32
+	// Rights is the revision of the users and ACLs that allow all the other batches. It is set with Stored, and only rises.
+	Rights catalog.Revision
 
 	// Abandoned says that the writer has given the offer up. No Result need follow.
 	Abandoned bool

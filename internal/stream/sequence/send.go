@@ -61,9 +61,10 @@ func (t *tenure) sendReady() {
 	if t.sending || len(t.open) == 0 || time.Now().Before(t.retryAt) {
 		return
 	}
-	next := step{band: t.b.id, era: t.era, head: t.committed.Position, oldest: cluster.NoObjects}
+	rights, _ := t.s.cfg.Users.Revision()
+	next := step{band: t.b.id, era: t.era, rights: rights, head: t.committed.Position, oldest: cluster.NoObjects}
 	for _, e := range t.open[:min(len(t.open), maxStepEntries)] {
-		if !e.seal() || len(next.entries) > 0 && next.bytes()+len(e.encoded) > maxTxnBytes {
+		if !e.seal() || !e.isAllowedAt(rights) || len(next.entries) > 0 && next.bytes()+len(e.encoded) > maxTxnBytes {
 			break
 		}
 		t.s.cfg.Witness.Sending(e.entry)

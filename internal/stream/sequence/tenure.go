@@ -69,6 +69,8 @@ type openEntry struct {
 	claim     *Claim
 	late      lateClaim
 	withdrawn int // how many batches the writer had withdrawn by then
+	// unjudgedSince is when it began to wait for a judgement by newer rights, or zero.
+	unjudgedSince time.Time
 }
 
 func newTenure(running context.Context, b *band, era cluster.Era, stored *lane.BandLog) *tenure {
@@ -139,7 +141,7 @@ func (t *tenure) advance() {
 	}
 	steps := [...]func(*tenure){
 		(*tenure).considerHandover, (*tenure).dismissStale, (*tenure).cutIfHeldUp, (*tenure).claimWaiting,
-		(*tenure).storeLateClaims, (*tenure).sendReady, (*tenure).reportStalls,
+		(*tenure).storeLateClaims, (*tenure).startOverIfRevoked, (*tenure).sendReady, (*tenure).reportStalls,
 		(*tenure).watchSpills, (*tenure).maintain, (*tenure).reviewLanes, (*tenure).shedLanes,
 	}
 	for _, step := range steps {
