@@ -14,3 +14,6 @@ columns found that on a secured cluster, with stock clients and no fault. It is 
 its guess, and try the earlier ids, which are few, by a lookup or in events of its own. That is the same leak. Only making every copy name its source would close it, and no client does that.
 
 **Test.** `TestAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema`, expected to fail.
+
+**Looked at again,** argued and not run. [A later check](limits-that-no-server-can-fix.md) proposed a new id for such a user, which is what was undone above.
+An id that is a hash of the text would be the same for a right guess and a wrong one, and copies would work. But 31 bits collide, and ids would no longer count from 1 as clients of Confluent's registry see them. It was not built.
