@@ -1,6 +1,6 @@
 package kafka
 
-// Sparing a topic that was made again from a request that the network or a proxy has held back.
+// Sparing a topic that was made again, or any newer change, from a request that the network or a proxy has held back.
 //
 // If neither end was away, conn_stale.go does not apply, and a fresh request over an idle connection looks
 // the same. So only a client is doubted that can be made to ask again, unseen. See journal/stale-requests.md.
@@ -70,7 +70,8 @@ func (c *conn) mayFeedOlderTopic(r *request) bool {
 		return false
 	}
 	sent := c.sentAfter
-	if !c.client.Profile().ResendsUnchanged(batches[0].Records) {
+	if c.unheard.Load() || !c.client.Profile().SurvivesHangUp(batches[0].Records) {
+		// A close would cost this producer events, so only a known cut is worth it.
 		sent = c.cuts.HeldSince(r.arrived)
 	}
 	if sent.IsZero() {
@@ -88,6 +89,15 @@ func (c *conn) mayFeedOlderTopic(r *request) bool {
 	return false
 }
 
+// changeHeldSince returns how early a change may have been sent, or the zero time if it is taken for fresh.
+func (c *conn) changeHeldSince(r *request) time.Time {
+	// A proxy leaves no trace but a lull. The repetition follows none, since it comes over a new connection.
+	if c.groups.followsLull() && c.client.Profile().ResendsChanges {
+		return r.stale.sentAfter
+	}
+	return c.cuts.HeldSince(r.arrived)
+}
+
 // mayUndo reports whether what a request would change may have changed since it may have been sent.
 func (s *Server) mayUndo(ctx context.Context, who *caller, req kmsg.Request, sent time.Time) bool {
 	names := topicsHarmedBy(req)
@@ -96,6 +106,14 @@ func (s *Server) mayUndo(ctx context.Context, who *caller, req kmsg.Request, sen
 		return s.cfg.Quotas.ChangedSince(ctx, sent)
 	case *kmsg.CreateACLsRequest, *kmsg.DeleteACLsRequest, *kmsg.AlterUserSCRAMCredentialsRequest:
 		return s.cfg.Users.Secured() // a later deletion that had no match leaves no trace
+	case *kmsg.AlterConfigsRequest:
+		if slices.ContainsFunc(req.Resources, func(r kmsg.AlterConfigsRequestResource) bool { return isUndated(r.ResourceType) }) {
+			return true
+		}
+	case *kmsg.IncrementalAlterConfigsRequest:
+		if slices.ContainsFunc(req.Resources, func(r kmsg.IncrementalAlterConfigsRequestResource) bool { return isUndated(r.ResourceType) }) {
+			return true
+		}
 	case *kmsg.CreateTopicsRequest:
 		for _, t := range req.Topics {
 			names = append(names, t.Topic)
@@ -118,6 +136,9 @@ func (s *Server) mayUndo(ctx context.Context, who *caller, req kmsg.Request, sen
 	}
 	return s.cfg.Topics.Sync(ctx) != nil || slices.ContainsFunc(names, changed)
 }
+
+// isUndated is true of the settings whose last change no broker remembers.
+func isUndated(kind kmsg.ConfigResourceType) bool { return kind == kmsg.ConfigResourceTypeGroupConfig }
 
 // topicsHarmedBy returns the names of the topics whose events a request can delete.
 func topicsHarmedBy(req kmsg.Request) (names []string) {

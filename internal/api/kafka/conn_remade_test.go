@@ -124,3 +124,74 @@ func TestAHeldBackChangeIsRefusedWhereALaterOneCannotBeSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchWithoutIdempotenceThatAProxyHeldBackStaysOutOfANewerTopicIfItsClientWouldReconnect(t *testing.T) {
+	t.Parallel()
+	for _, software := range []string{"apache-kafka-java", "librdkafka", "kgo", "sarama", "kafka-python"} {
+		t.Run(software, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			held := f.dialWith(software, "3.0.12")
+			f.remake()
+			expect(t, "reading the topics", f.cfg.Topics.Sync(t.Context()), nil)
+			held.send(f.produce(batchOf("x")))
+			held.expectClosed()
+			expect(t, "the new topic's events", f.eventsOfT(), 0)
+
+			again := ask[*kmsg.ProduceResponse](f.dialWith(software, "3.0.12"), f.produce(batchOf("x")))
+			expect(t, "the error over a new connection", produced(again)[0].ErrorCode, 0)
+		})
+	}
+}
+
+func TestAProducerThatWouldNotSendAgainKeepsItsConnectionToATopicThatWasMadeAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	unheard, old := f.dialWith("librdkafka", "2.16.1"), f.dialWith("kafka-python", "2.1.0")
+	f.remake()
+	expect(t, "reading the topics", f.cfg.Topics.Sync(t.Context()), nil)
+	f.sendUnheard(unheard)
+	expect(t, "the error", produced(ask[*kmsg.ProduceResponse](old, f.produce(batchOf("x"))))[0].ErrorCode, 0)
+	expect(t, "the new topic's events", f.eventsOfT(), 2)
+}
+
+func retentionOfT(ms string) *kmsg.IncrementalAlterConfigsRequest {
+	return &kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{
+		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t",
+		Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: "retention.ms", Value: &ms}},
+	}}}
+}
+
+// Users and ACLs take the same path, and TestAHeldBackChangeIsRefusedWhereALaterOneCannotBeSeen has their verdict.
+func TestNoChangeThatAProxyHeldBackUndoesALaterOneIfItsClientWouldReconnect(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	java := func() *client { return f.dialWith("apache-kafka-java", "4.4.0") }
+	retain := func(c *client, ms string) int16 {
+		return ask[*kmsg.IncrementalAlterConfigsResponse](c, retentionOfT(ms)).Resources[0].ErrorCode
+	}
+	toTheEnd := []kmsg.DeleteRecordsRequestTopicPartition{{Offset: -1}}
+	held := map[*client]kmsg.Request{
+		java(): retentionOfT("1000"),
+		java(): deletionOfT(),
+		java(): &kmsg.DeleteRecordsRequest{Topics: []kmsg.DeleteRecordsRequestTopic{{Topic: "t", Partitions: toTheEnd}}},
+		java(): &kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{
+			{ResourceType: kmsg.ConfigResourceTypeGroupConfig, ResourceName: "g"},
+		}},
+	}
+	harmless, idle := java(), f.dialWith("librdkafka", "2.16.1")
+	time.Sleep(habit.ShortestRequestTimeout) // they give up no sooner
+	expect(t, "the later setting", retain(f.dial(), "86400000"), 0)
+	later := f.settings().versionOf(target{aTopic, "t"})
+
+	for c, req := range held {
+		c.send(req)
+		c.expectClosed()
+	}
+	expect(t, "the topic's version", f.settings().versionOf(target{aTopic, "t"}), later)
+
+	creation := &kmsg.CreateTopicsRequest{Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "new", NumPartitions: 1, ReplicationFactor: 1}}}
+	expect(t, "a change that undoes nothing", ask[*kmsg.CreateTopicsResponse](harmless, creation).Topics[0].ErrorCode, 0)
+	expect(t, "the change of a client that would not ask again", retain(idle, "3600000"), 0)
+	expect(t, "the change over a new connection", retain(java(), "1000"), 0)
+}

@@ -91,13 +91,6 @@ func TestAChangeEndsWhenItsClientLeavesBehindAnUnreadRequest(t *testing.T) {
 	}
 }
 
-func retentionOfT(value string) *kmsg.IncrementalAlterConfigsRequest {
-	return &kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{
-		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t",
-		Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: "retention.ms", Value: &value}},
-	}}}
-}
-
 func (f *fixture) setRetention(value string) {
 	expect(f, "setting the retention", f.others.Configure(f.Context(), f.topic.ID, func(config topic.Config) error {
 		config["retention.ms"] = value
