@@ -17,11 +17,7 @@ func TestATopicsACLsGuardItsSchemas(t *testing.T) {
 	users := gatetest.New(t)
 	routes := newSecuredHandlers(t, catalog.NewMemory(), users.Registry)[0]
 	as := func(user string, op access.Operation, topic string) http.Handler {
-		authorization := users.Add(user, op, topic)
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			r.Header.Set("Authorization", authorization)
-			routes.ServeHTTP(w, r)
-		})
+		return authorized(routes, users.Add(user, op, topic))
 	}
 	const refersToMine = `{"schema":"[\"null\",\"Mine\"]","references":[{"name":"Mine","subject":"mine-value","version":1}]}`
 	const refersToSecret = `{"schema":"\"Secret\"","references":[{"name":"Secret","subject":"secret-value","version":1}]}`
@@ -138,4 +134,22 @@ func TestCopiedEventsKeepTheirSchemaThoughAnotherTeamHadItFirst(t *testing.T) {
 	play(t, `POST /subjects/us`+registers, as("bob", access.Write, "us"))
 	play(t, `POST /subjects/us_copy`+registers, as(access.Admin, access.Read, "any"))
 	play(t, `GET /schemas/ids/1 -> 200 ...`, as("reader", access.Read, "us_copy"))
+}
+
+// A guesser sends the very same requests, so whatever hid the source's id from it would break the mirror.
+func TestTheOwnerOfAMirrorTopicNeedsNoRightOnItsSource(t *testing.T) {
+	users := gatetest.New(t)
+	routes := newSecuredHandlers(t, catalog.NewMemory(), users.Registry)[0]
+	const registers = `-value/versions {"schema":"\"int\""} -> 200 ...`
+	play(t, `POST /subjects/source`+registers, authorized(routes, users.Add("alice", access.Write, "source")))
+	play(t, `GET /schemas/ids/1 -> 404 ...
+		POST /subjects/mirror`+registers+`
+		GET /schemas/ids/1/schema -> 200 "int"`, authorized(routes, users.Add("bob", access.Write, "mirror")))
+}
+
+func authorized(routes http.Handler, authorization string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Set("Authorization", authorization)
+		routes.ServeHTTP(w, r)
+	})
 }
