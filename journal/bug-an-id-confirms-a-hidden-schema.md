@@ -17,3 +17,9 @@ its guess, and try the earlier ids, which are few, by a lookup or in events of i
 
 **Looked at again,** argued and not run. [A later check](limits-that-no-server-can-fix.md) proposed a new id for such a user, which is what was undone above.
 An id that is a hash of the text would be the same for a right guess and a wrong one, and copies would work. But 31 bits collide, and ids would no longer count from 1 as clients of Confluent's registry see them. It was not built.
+
+**Why no numbering helps an id that exists.** The owner of a mirror topic, with rights on that alone, registers the source's text, and its consumers ask for the source's id. They must get the text.
+A guesser sends the same requests, and asks for each small id. `TestTheOwnerOfAMirrorTopicNeedsNoRightOnItsSource` holds the first to that.
+
+**What a hash would need for new ids,** argued and not built: a secret key, or a guesser crafts a collision and watches it move; a stored order, since tables order schemas by id;
+another guard against reuse after a restore than skipping a million; and a spelling for each subject, since an id keeps its first one and that confirms a guess by itself.

@@ -5,4 +5,3 @@ so they are kept in the history and are not in the tree. Apply one with `git che
 
 | Commits | What they do | Look at first |
 |---|---|---|
-| `391b6e78..da4aead6` | A commit compares the revision of the rights. A connection that is older than a re-created topic is refused once | That refusal fails one call of a healthy admin client, which Kafka would take. Three tests now demand it |

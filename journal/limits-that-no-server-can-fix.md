@@ -57,7 +57,7 @@ On Tarn the limits' tests were run, and each showed its case, except the script 
 
 ## Still known issues
 
-None of these fixes was built.
+Two of these fixes have since been built: [for a stalled commit](commits-compare-the-rights.md), and [for late requests](closing-for-a-late-request.md), where it failed.
 
 | Case | Why the proof fails |
 |---|---|
