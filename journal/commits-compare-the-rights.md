@@ -23,7 +23,7 @@
 ## What it costs
 
 An open cluster pays nothing. A secured one has one more condition in each transaction, and a conflict and a read at each change. It makes at most 50 changes of rights a second; one request's ACLs are one change.
-A writer whose copy of the rights lags holds up its offers, and its band may start over. None of this was measured on real processes.
+A writer whose copy of the rights lags holds up its offers, and its band may start over. These costs were not measured.
 
 **Tests,** in virtual time: `TestABatchIsNotCommittedLongAfterItsRightEndedWhileItsCommitStalled` and `TestEventsAreCommittedWhileACLsChangeWithoutAPause`.
 The first used to end the right by a clock, of which no catalog can know. It now adds an ACL.
