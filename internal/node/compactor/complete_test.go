@@ -140,6 +140,25 @@ func TestRowsWithoutASchemaIDCatchUpOnceTheirVersionIsFarBack(t *testing.T) {
 	})
 }
 
+func TestRowsWithoutASchemaIDCatchUpOnceTheirVersionIsDeleted(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		x := s.shop()
+		x.add(shred.Avro, avroRecord("R", avroField("price", `"long"`)))
+		x.set(topic.TableValueSchemaID, "1")
+		x.fold("\x0a")
+		x.want("price", column.Long, 3)
+		x.add(shred.Avro, avroRecord("R", avroField("price", `"long"`), nullable("a")))
+		_, err := x.registry.DeleteVersion(s.t.Context(), "orders-value", 1, false)
+		x.must(err)
+		x.add(shred.Avro, avroRecord("R", avroField("price", `"double"`), nullable("a")))
+		since := time.Now().Add(time.Second).Truncate(time.Second)
+		x.set(topic.TableValueSchemaID, "1,3@"+since.Format(time.RFC3339))
+		time.Sleep(time.Until(since))
+		x.sendThrice(fiveAndAHalf + "\x00")
+		x.want("price", column.Double, 6)
+	})
+}
+
 func TestABackfillEndsThoughNewValuesAreKeptWhole(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		x := s.shop()
