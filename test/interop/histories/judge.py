@@ -26,6 +26,7 @@ from stock import Codec, has_presence
 LIST, MAP, BRANCH = "[]", "{}", "|"
 # These stand in for values. No text equals one.
 RECORD, MISFIT, UNDEFINED = ("a record",), ("of another shape",), ("undefined",)
+OTHER_BRANCH = ("in a branch that the reader lacks",)
 PYTHON_TYPES = {"boolean": bool, "string": str, "enum": str, "bytes": bytes, "record": dict, "float": float, "double": float}
 # How many more values of each writer are decoded, to learn whether a decoder defines a name for all that it can write.
 PROBES = 24
@@ -76,6 +77,8 @@ def column_at(column, path):
 def is_of_branch(value, step):
     name = step.lstrip(BRANCH)
     kind = {"R": "record", "E": "enum"}.get(name[0], name)
+    if kind in ("string", "bytes"):  # each is promoted to the other, and no union has both
+        return type(value) in (str, bytes)
     return type(value) in (int, float) if kind in NUMBERS else type(value) is PYTHON_TYPES[kind]
 
 
@@ -265,8 +268,11 @@ class Judge:
         def rename(value, t, written):
             if value is None or t is None:
                 return value
+            are_unions = t.branches and written.branches
             t = next((b for b in t.branches if is_of_branch(value, branch_step(b))), t)
             written = next((b for b in written.branches if is_of_branch(value, branch_step(b))), written)
+            if are_unions and t.kind == written.kind == "record" and t.name != written.name:
+                return OTHER_BRANCH
             if t.kind == "list" and isinstance(value, list):
                 return [rename(v, t.item, written.item or written) for v in value]
             if t.kind == "map" and isinstance(value, dict):
