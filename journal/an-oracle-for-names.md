@@ -33,7 +33,7 @@ dropped `optional` and stayed null, and a null record that became a struct when 
 | 1096, 1116 | Bytes were hex in the text of a record or a union | Fixed |
 | 1205, 1238 | A declared number became text because its name is an id's | Fixed: withheld, but for one JSON `number` |
 | 1140 | An Avro alias that is also a name is ignored. The judge lets each decoder's answer pass there, and saw only the old name | Fixed: see below |
-| 1102, 1103, 1211 | A name stays away: a JSON map that becomes an object, and plain JSON before a union | Open |
+| 1102, 1103, 1211 | A name stays away: a JSON map that becomes an object, and plain JSON before a union | Fixed: see below |
 | 1021 | Spark refuses a query when a backfill ends between its analysis and its run | Open. It comes at random, so the short form reads with DuckDB alone |
 
 The generator also gave two fields one alias. The registry refuses that, as the specification does, so it is no longer generated.
@@ -47,7 +47,17 @@ The generator also gave two fields one alias. The registry refuses that, as the 
 | 2281 | A copy into a former name's `int` left a large value out. The name returned and widened the column, and since the Fill was the same, no row was shredded again | Widening a column that a copy did not fit is a change. An `int` that went through `float` to `double` had stayed rounded in the same way |
 | 2017 | Under an Avro reader, a Protobuf `bool` was still converted by the last Protobuf version | Once another format has taken over, rows keep their own values, so this name is withheld |
 | 2300 | An Avro alias skipped a version, and the topic then went to Protobuf | The judge was wrong. It followed a row version by version, and lacked the reading that the last Avro version's decoder gives |
-| 2426 | As 1102 | Open |
+| 2426, 1102 | A JSON map and an object had no common column | Each is echoed into the other. A member that does not fit was valid under its own schema, so it takes that name away, and is no stray |
+| 1103, 1211 | JSON has no Fills, so it could not be shown in a union | An echo puts it into the one branch of its JSON type |
+
+**Seeds from 3000.** The first 93 gave four finds.
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 3057 | An id that had been a JSON `number` and was now an `integer` moved to text, as if it were still a `number` | It moves to a long, or is withheld |
+| 3052 | A row of a record branch that the reader has dropped was null in the reader's other record branch | The judge was wrong: it told branches by their Python types, so any record was of that branch |
+| 3084 | Bytes that are no UTF-8 showed unchanged in a union's `string` branch, whose column is binary | The judge was wrong: it allowed that outside a union, and looked for the value in no branch |
+| 3059 | Plain JSON has a member with no inferred column, which only an Avro schema declares | Open: it is null, with an error of its row |
 
 **The five cases that pass.** One was a wrong answer: a Protobuf field that gained `optional` kept its zeros, so the same bytes gave 0 in an old row and null in a new one, and `count` and `avg` differed from a consumer's.
 A copy now leaves that value out (`Fill.Unset`), and the judge no longer allows it. Withholding was the alternative, and would have cost a name for an everyday change.

@@ -227,7 +227,7 @@ func (r *relater) isTextForOtherType(g *group, holder int) bool {
 		}
 	}
 	// Many JSON Schemas call an id a number, for want of another word, so that one moves to text if a double would round it.
-	isRoundedID := isID && anyFloating && depth == 0 && newest.in.language == JSON && f.Kind == column.Double
+	isRoundedID := isID && anyFloating && depth == 0 && newest.in.language == JSON && f.Kind == column.Double && f.Allows != column.Long
 	// Another type of event may give the name any type, and wide decimals are always digits.
 	return !(anyOther || allDecimals || isRoundedID)
 }
@@ -282,6 +282,7 @@ func (r *relater) mixOf(g *group, present int) mix {
 	if slices.ContainsFunc(g.donors, func(s donor) bool { return s.stored.Column != g.columns[0] }) {
 		r.history.recall() // for the units
 	}
+	var fromJSON []*sort
 	for _, s := range g.donors {
 		language := r.languageOf(s.plan)
 		m.allAvro = m.allAvro && language == Avro
@@ -300,7 +301,16 @@ func (r *relater) mixOf(g *group, present int) mix {
 				next.leaf().Kind = column.Int
 			}
 			m.sorts = append(m.sorts, next)
+			if language == JSON {
+				fromJSON = append(fromJSON, next)
+			}
 		}
+	}
+	if last := len(fromJSON) - 1; last > 0 && fromJSON[last] == m.sorts[len(m.sorts)-1] {
+		for _, older := range fromJSON[:last] {
+			older.leaveToObject(fromJSON[last])
+		}
+		m.sorts = slices.DeleteFunc(m.sorts, func(s *sort) bool { return s.form == formNull })
 	}
 	// A column that was made for drifting values can meet others that it has no place for.
 	if present != 0 && !slices.Contains(g.columns, present) && !slices.Contains(outgrown, present) && len(r.drifted) > 0 {

@@ -19,7 +19,11 @@ func (s *Shredder) noteMismatch(f *field, value []byte) {
 	if s.isUnnamed(f) {
 		return
 	}
-	s.noteLack(f.path, jsonExpectations[f.Kind])
+	reason := jsonExpectations[f.Kind]
+	if f.Wire == wireUnion {
+		reason = "its union has no branch for this value"
+	}
+	s.noteLack(f.path, reason)
 	s.noteOutgrown(f, value)
 }
 

@@ -249,7 +249,10 @@ func (s *Shredder) echo(f *field, rep uint8) {
 		for i := range echo.leaves {
 			s.counts = append(s.counts, echo.leaves[i].Values())
 		}
+		wasReshaped := s.isReshaped
+		s.isReshaped = wasReshaped || f.isReshapedAs(echo)
 		read := s.walkUnseen(echo, rep)
+		s.isReshaped = wasReshaped
 		holdsAll := echo.vector != nil && (echo.Kind != column.Double || read <= exactDigits)
 		// A shape must take every value of its row.
 		for i := range echo.leaves {

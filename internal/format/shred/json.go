@@ -47,6 +47,10 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 		}
 	case c == '"' && f.Kind == column.String:
 		s.jsonString(f, rep)
+	case f.Wire == wireUnion:
+		if !s.jsonUnion(f, c, rep) {
+			s.leftoverValue(f, rep)
+		}
 	case c == '{' && f.Kind == column.Struct:
 		s.jsonObject(f, rep)
 	case c == '[' && f.Kind == column.List, c == '{' && f.Kind == column.Map:

@@ -11,6 +11,7 @@ import (
 // hold: a fraction where a long was guessed, or an integer that a double would round. Such a value is no
 // stray, so the first one makes its column Drifted, and the name moves to a column that holds it. The same
 // goes for a type beside an alternative that takes anything, as in anyOf: [integer, {}].
+// It goes for a map whose field is an object now, or the reverse.
 // And it goes for an id, which nobody adds up: its name moves to text at the first value that its number cannot be.
 // Any other number that only text can hold is withheld: see isTextForOtherType.
 //
@@ -48,9 +49,9 @@ func (f *Field) allow(declared *Field, guessed map[int]bool) {
 	switch {
 	case declared.Allows != "":
 		f.Allows = declared.Allows
-	case !guessed[f.Column]:
 	case isOtherNumber:
 		f.Allows = declared.Kind
+	case !guessed[f.Column]:
 	case isAny || declared.OrNumber || jsonTypeOf(f.Kind) != jsonTypeOf(declared.Kind):
 		f.Allows = column.String
 	}
@@ -137,9 +138,21 @@ func (s *Shredder) noteOutgrown(f *field, value []byte) {
 	wouldRound := f.Kind == column.Double && new(number).scan(value)
 	isGuessed := s.followed == nil && s.plain == nil || f.Adopted
 	hasFraction := s.narrowed[f.Column] && new(number).scan(value)
-	if wouldRound && (f.isID() || !isGuessed) || isGuessed && s.guessedIDs[f.Column] || hasFraction || f.allows(value) {
+	if s.isReshaped || wouldRound && (f.isID() || !isGuessed) || isGuessed && s.guessedIDs[f.Column] || hasFraction || f.allows(value) {
 		s.sighted.addOutgrown(f.node.ID)
 	}
+}
+
+// isReshapedAs reports whether f has a map where its echo has an object, or the reverse.
+func (f *field) isReshapedAs(echo *field) bool {
+	for f.repeated && f.Kind == echo.Kind {
+		f, echo = f.children[len(f.children)-1], echo.children[len(echo.children)-1]
+	}
+	return areObjectAndMap(f.Kind, echo.Kind) && echo.Wire != wireUnion
+}
+
+func areObjectAndMap(a, b column.Kind) bool {
+	return a == column.Struct && b == column.Map || a == column.Map && b == column.Struct
 }
 
 func (f *field) isID() bool {

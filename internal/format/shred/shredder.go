@@ -91,6 +91,7 @@ type Shredder struct {
 
 	followed     *plan // nil if the value names none
 	undeclared   bool  // it follows the inferred plan or an echo, whose types the value need not obey
+	isReshaped   bool  // that echo is a map for its object, or the reverse
 	metNonFinite bool  // a NaN or an Infinity has been passed, and not put into a double
 
 	// A prefix of JSON that has been recognised, and where it lies.

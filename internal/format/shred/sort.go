@@ -55,6 +55,17 @@ func (s *sort) leaf() *sort {
 	return s
 }
 
+// leaveToObject takes a JSON sort of which the newest version has made a map of an object, or the reverse. JSON spells
+// both alike, so that part asks nothing of the column, until a value does not fit: see outgrow.go.
+func (s *sort) leaveToObject(newest *sort) {
+	for s.element != nil && s.Kind == newest.Kind && newest.element != nil {
+		s, newest = s.element, newest.element
+	}
+	if areObjectAndMap(s.Kind, newest.Kind) && s.form == formPlain && newest.form == formPlain {
+		*s = sort{form: formNull}
+	}
+}
+
 func (s *sort) isText() bool { return s.Kind == column.String && s.form == formPlain }
 
 func (s *sort) hasText() bool { return s.leaf().isText() }
@@ -163,7 +174,7 @@ func (m mix) holds(to, from *sort, asText bool) bool {
 	case to.form == formDrifted || from.form == formDrifted:
 		return false
 	case to.form == formUnion && from.form != formUnion: // its readers take the value for a branch
-		return newest.form == formUnion && !m.anyJSON
+		return newest.form == formUnion
 	case to.form != from.form:
 		return to.Kind == column.Struct && to.form == formPlain && from.form == formEmpty
 	case to.element != nil:

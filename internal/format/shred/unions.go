@@ -134,10 +134,12 @@ func isBareValue(s, newest donor) bool {
 // wrapInto shows a bare value in the column of a union. It returns the versions of that struct which its rows have by that.
 func (r *relater) wrapInto(to *column.Node, s, newest donor) (versions []donor) {
 	from := r.tree.Node(s.stored.Column)
+	if r.languageOf(s.plan) == JSON {
+		return r.wrapJSONInto(to, s, newest)
+	}
 	branch, found := branchForValue(newest.occurrence, s.occurrence)
-	if !found || s.plan == inferredPlan {
-		r.lacking = append(r.lacking, to.ID)
-		r.unbranched[memberOf(to)] = true
+	if !found {
+		r.noteUnbranched(to)
 		return nil
 	}
 	if from.ID == to.ID { // an optional record has the same struct, and its members stay there
@@ -166,6 +168,63 @@ func (r *relater) wrapInto(to *column.Node, s, newest donor) (versions []donor) 
 	}
 	s.wraps = append(slices.Clip(s.wraps), int(from.Def))
 	return append(versions, s)
+}
+
+func (r *relater) noteUnbranched(union *column.Node) {
+	r.lacking = append(r.lacking, union.ID)
+	r.unbranched[memberOf(union)] = true
+}
+
+// wrapJSONInto is wrapInto for JSON, whose rows get their branches from an echo.
+func (r *relater) wrapJSONInto(to *column.Node, s, newest donor) (versions []donor) {
+	value := s.stored.value()
+	union := &Field{Kind: column.Struct, Wire: wireUnion, Column: value.Column}
+	hasOwnType := false
+	for t := range jsonTypes {
+		branch := branchForJSON(newest.occurrence, t)
+		if branch == nil {
+			continue
+		}
+		// A value of another type than the member's own is shown too, if the union has a place for it.
+		taken := Field{Kind: branch.Kind, Column: branch.Column}
+		if t == jsonTypeOf(value.Kind) {
+			hasOwnType = true
+			taken = *value
+		} else if !isJSONScalar(branch.Kind) {
+			continue
+		}
+		taken.Name = branch.Name
+		taken.standsFor = branch.Column
+		union.Fields = append(union.Fields, &taken)
+	}
+	if !hasOwnType || formOf(value) != formPlain || s.echo == nil || s.lent || value.Column == to.ID {
+		r.noteUnbranched(to)
+		return nil
+	}
+	s.echo.Wire = wireUnion
+	s.echo.Fields = slices.DeleteFunc(s.echo.Fields, func(f *Field) bool { return !f.isChosen })
+	s.stored = union
+	s.wraps = append(slices.Clip(s.wraps), 0)
+	return []donor{s}
+}
+
+// branchForJSON returns the one branch of a union that JSON would spell as some type, or nil.
+func branchForJSON(union occurrence, t jsonType) (found *Field) {
+	for _, b := range union.members() {
+		isSpelled := isJSONScalar(b.stored.Kind) || isNumber(b.stored.Kind) || b.stored.columnType().Nested()
+		kind := b.stored.Kind
+		if isNumber(kind) {
+			kind = column.Double
+		}
+		if b.stored.Column == 0 || b.stored.Wire == wireEmpty || !isSpelled || jsonTypeOf(kind) != t {
+			continue
+		}
+		if found != nil {
+			return nil
+		}
+		found = b.stored
+	}
+	return found
 }
 
 // branchForValue returns the branch that a union's readers take a value for: that of its own type, or else the first that it is promoted to.

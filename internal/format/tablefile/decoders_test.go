@@ -2,10 +2,12 @@ package tablefile
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
+	pinned "github.com/tarnhq/tarn/test/golden"
 )
 
 // These are the causes that the random histories of test/interop have found, each at its smallest.
@@ -56,6 +58,58 @@ func TestACopyIsMadeAgainOnceItsColumnIsWidened(t *testing.T) {
 func TestARowOfAFormerFormatIsNotConvertedByThatFormatsDecoder(t *testing.T) {
 	newNamedTable(t, protobufVersion("bool n = 1;"), protobufVersion("int32 n = 1;")).fold("\x01\x00\x08\x01").backfill().want("n", "int: 1").
 		register(avroField("n", `"int"`)).backfill().want("n", "away").want("n_string", "string: true")
+}
+
+func TestJSONShowsInTheBranchOfItsTypeOnceItsFieldIsAUnion(t *testing.T) {
+	union := avroField("n", `["null","long","string"]`)
+	newNamedTable(t).fold(`{"n":7}`, `{"n":8}`, `{"n":"x"}`, `{"n":null}`, `{"n":true}`).register(union).fold("\x01\x02\x12").want("n", "away").
+		backfill().want("n.long", "double: 7 8 null null null! 9").want("n.string", "string: null null x null null! null")
+	newNamedTable(t, jsonField("n", `{"type":"integer"}`)).fold(`{"n":7}`).register(union).fold("\x02\x04\x02a").
+		backfill().want("n.long", "long: 7 null").want("n.string", "string: null a")
+	newNamedTable(t).fold(`{"n":[7,8]}`).register(avroField("n", `{"type":"array","items":["int","string"]}`)).
+		backfill().want("n", "list: 7,8")
+
+	// Nothing tells which of two branches a number is, and there is none for a boolean.
+	newNamedTable(t).fold(`{"n":7}`).register(avroField("n", `["long","double"]`)).backfill().want("n", "away")
+	newNamedTable(t).fold(`{"n":true}`).register(union).backfill().want("n", "away")
+}
+
+func TestAJSONMapAndAnObjectShowEachOthersMembers(t *testing.T) {
+	numbers := jsonField("n", `{"type":"object","additionalProperties":{"type":"integer"}}`)
+	object := func(kind string) shred.Schema {
+		return jsonField("n", `{"type":"object","properties":{"a":{"type":"`+kind+`"}}}`)
+	}
+	newNamedTable(t, numbers).fold("\x01"+`{"n":{"a":1,"b":5}}`).register(object("integer")).fold("\x02"+`{"n":{"a":2}}`).
+		want("n", "away").backfill().want("n.a", "long: 1 2")
+	newNamedTable(t, object("integer")).fold("\x01"+`{"n":{"a":1}}`).register(numbers).fold("\x02"+`{"n":{"b":2}}`).
+		backfill().want("n", "map: 1 2")
+
+	// A value that its own schema allows is never left out under a name.
+	newNamedTable(t, numbers).fold("\x01"+`{"n":{"a":1}}`).register(object("boolean")).backfill().want("n.a", "away").want("n.a_string", "string: 1")
+	newNamedTable(t, object("boolean")).fold("\x01"+`{"n":{"a":true}}`).register(numbers).backfill().want("n", "away")
+}
+
+func TestAnIDThatIsDeclaredAnIntegerIsNeverText(t *testing.T) {
+	const large = `{"id":1152921504606846977}`
+	number, integer := jsonField("id", `{"type":"number"}`), jsonField("id", `{"type":"integer"}`)
+	newNamedTable(t, number).fold("\x01"+`{"id":1.5}`).register(integer).fold("\x02"+large).backfill().want("id", "away")
+	newNamedTable(t, number).fold("\x01"+`{"id":2}`).register(integer).fold("\x02"+large).backfill().want("id", "long: 2 1.152921504606847e+18")
+}
+
+func TestAStoredFillLeavesOutTheZerosOfAFieldThatGainedPresence(t *testing.T) {
+	x := newNamedTable(t, protobufVersion("int32 n = 1; string s = 2;"), protobufVersion("optional int32 n = 1; optional string s = 2;"))
+	made := must(json.Marshal(x.layout))
+	x.layout = Layout{}
+	check(t, json.Unmarshal(pinned.File(t, "unset-v6.layout", made), &x.layout))
+	x.fold("\x01\x00", "\x01\x00\x08\x07\x12\x01a", "\x02\x00\x08\x00").want("n", "int: null 7 0").want("s", "string: null a null")
+}
+
+func TestAStoredEchoShowsJSONInAUnion(t *testing.T) {
+	x := newNamedTable(t, jsonField("n", `{"type":"integer"}`), avroField("n", `["long","string"]`))
+	made := must(json.Marshal(x.layout))
+	x.layout = Layout{}
+	check(t, json.Unmarshal(pinned.File(t, "union-echo-v6.layout", made), &x.layout))
+	x.fold("\x01"+`{"n":7}`).want("n.long", "long: 7")
 }
 
 func TestAProtobufRenameAcrossVersionsThatCannotBeReadGivesNeitherName(t *testing.T) {

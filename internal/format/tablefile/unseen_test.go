@@ -41,20 +41,6 @@ func TestAFieldsNameReturnsWhateverTypesItHasHad(t *testing.T) {
 			knownbug.Shows(t, verdict)
 		})
 	}
-	staysAway := func(t *testing.T, x *namedTable) {
-		var verdict error
-		if x.backfill().namedColumn("n") == 0 {
-			verdict = errors.New("no column has the name after the backfill")
-		}
-		knownbug.Shows(t, verdict)
-	}
-	t.Run("plain JSON before a union", func(t *testing.T) {
-		staysAway(t, newNamedTable(t).fold(`{"n":7}`).register(avroField("n", `["long","string"]`)).fold("\x01\x00\x0e"))
-	})
-	t.Run("a JSON map before an object", func(t *testing.T) {
-		x := newNamedTable(t, jsonField("n", `{"type":"object","additionalProperties":{"type":"integer"}}`)).fold(`{"n":{"a":1}}`)
-		staysAway(t, x.register(jsonField("n", `{"type":"object","properties":{"a":{"type":"integer"}}}`)).fold(`{"n":{"a":2}}`))
-	})
 }
 
 func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
