@@ -22,3 +22,21 @@ The node seals the catalog, so that a restore skips the offsets, salvages the la
 To close that, each acknowledgement would have to wait for a second object, stored after the commit, and that one could be lost too. It stays [a known issue](../docs/reference/known-issues/lost-put-back-with-its-last-segment.md).
 
 **Tests.** `TestACatalogThatLacksAnUnreadableSegmentIsSealed`, `TestACatalogThatLacksAMissingSegmentIsSealedIfALaterClaimSawItCommitted`, `TestACrashThatStrandsAClaimLeavesNoHoleAndNeedsNoRestore`, and on real processes `TestAPutBackPastALostSegmentRepeatsNoOffset`.
+
+## A broker that saw the commit
+
+A running broker noticed only while the catalog's revision was below one that it had seen, and a restart and a roll-forward soon pass that. A broker that stopped left a statement, which only a restore read.
+
+| Option | Verdict |
+|---|---|
+| Take a gap in a writer's chain for a loss | A number is taken before its PUT, and a link is stored beside its segment. So a crash leaves the same gap |
+| Leave a hole for every stranded claim | Any crash under load would break promise 16's dense offsets, and a lost last segment strands nothing |
+| **Hold each roll-forward against the stored statements, and each new era against every broker's memory** | Chosen, and the only one built |
+
+The catalog is sealed, and the restore then leaves a recorded hole, from the same statement.
+
+**Cost.** One more listing in a roll-forward, and a GET for each recent statement. Each broker reads one entry for each of its bands, once in an era. We have not measured either.
+
+**What remains.** Every broker that knew has died without a word. Or its word comes after the roll-forward, which waits for no broker: offsets can then be reused until that broker has joined again and sealed the catalog.
+
+**Tests.** `TestAPutBackIsNoticedThoughTheSegmentOfItsLastCommitsIsLost`, `TestWhatABrokerSawSealsNoCatalogThatHasItOrNeedNot`, and on real processes `TestAPutBackWithItsLastSegmentRepeatsNoOffsetIfABrokerOutlivesTheCatalog`.

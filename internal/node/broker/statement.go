@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/witness"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -18,7 +19,11 @@ const (
 	statementTimeoutAfterLoss = 15 * time.Second
 )
 
-// leaveStatement tells a restore what this broker knows, if its catalog may be lost. The sequencer must have stopped.
+func (p *parts) verifyEras(ctx context.Context) {
+	backup.KeepVerifyingWitnessed(ctx, p.member, p.witness)
+}
+
+// leaveStatement tells a restore or a roll-forward what this broker knows, if its catalog may be lost. The sequencer must have stopped.
 func (p *parts) leaveStatement(ctx context.Context, stoppedBy error) {
 	ctx = context.WithoutCancel(ctx)
 	timeout := statementTimeout

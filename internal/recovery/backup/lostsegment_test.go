@@ -6,6 +6,10 @@ import (
 	"testing/synctest"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/state/witness"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/catalogtest"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -67,8 +71,116 @@ func TestACrashThatStrandsAClaimLeavesNoHoleAndNeedsNoRestore(t *testing.T) {
 	})
 }
 
-// Catalog and bucket are the same as after that crash.
+// putBackPastALoss commits some claims, loses the first one's segment, and returns the catalog from before.
+func (c *claimer) putBackPastALoss(count int, lose func(string)) (old *catalog.Memory, seen *witness.Log) {
+	old = catalogtest.Copy(c.t, c.catalog)
+	seen = witness.NewLog()
+	var claims []*lane.BandEntry
+	for range count {
+		claims = append(claims, c.claim())
+	}
+	for _, claim := range claims {
+		c.commit(claim)
+		seen.Committed(claim)
+	}
+	lose(claims[0].Object())
+	return old, seen
+}
+
+func (c *claimer) leave(seen *witness.Log) {
+	must(0, witness.Put(c.ctx, c.store, c.member.NewName(), seen.Statement(c.era, 0)))
+}
+
+func (c *claimer) wantSealed(cat catalog.Catalog, err error) {
+	c.t.Helper()
+	if !errors.Is(err, cluster.ErrLacksEntries) {
+		c.t.Errorf("a node got %v", err)
+	}
+	if _, err := Visit(c.ctx, cat, c.store); !errors.Is(err, cluster.ErrMismatch) {
+		c.t.Errorf("a tool got %v", err)
+	}
+}
+
 func TestAPutBackIsNoticedThoughTheSegmentOfItsLastCommitsIsLost(t *testing.T) {
+	for name, notice := range map[string]func(*claimer, *catalog.Memory, *witness.Log) error{
+		"by a stopped broker's statement": func(c *claimer, old *catalog.Memory, seen *witness.Log) error {
+			c.leave(seen)
+			_, err := c.startOn(old, c.store)
+			return err
+		},
+		"by the broker that rolls forward": func(c *claimer, old *catalog.Memory, seen *witness.Log) error {
+			member := must(cluster.Join(c.ctx, old, c.store))
+			_, err := Open(c.ctx, Config{Catalog: member.Catalog(), Store: c.store, Cluster: member, Witness: seen, Logger: quiet})
+			return err
+		},
+		"by a broker after another has rolled forward": func(c *claimer, old *catalog.Memory, seen *witness.Log) error {
+			return VerifyWitnessed(c.ctx, must(c.startOn(old, c.store)).cfg.Cluster, seen)
+		},
+		"by a broker that has seen the position given out again": func(c *claimer, old *catalog.Memory, seen *witness.Log) error {
+			member := must(c.startOn(old, c.store)).cfg.Cluster
+			c.era, _ = member.CurrentEra()
+			c.tip = must(lane.Log{Catalog: old}.ReadNewest(c.ctx, c.band))
+			opener := c.band.Opener(c.tip, 0, 0)
+			c.tip = opener
+			c.committed = opener.Position
+			for _, e := range []*lane.BandEntry{opener, c.claim(), c.claim()} {
+				must(old.Commit(c.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(c.band.Key(e.Position), e.Encode())}}))
+				seen.Committed(e)
+			}
+			return VerifyWitnessed(c.ctx, member, seen)
+		},
+	} {
+		for count := 1; count <= 2; count++ {
+			t.Run(name, func(t *testing.T) {
+				eachLoss(t, func(c *claimer, lose func(string)) {
+					old, seen := c.putBackPastALoss(count, lose)
+					c.wantSealed(old, notice(c, old, seen))
+				})
+			})
+		}
+	}
+}
+
+func TestWhatABrokerSawSealsNoCatalogThatHasItOrNeedNot(t *testing.T) {
+	for name, happen := range map[string]func(*claimer, *catalog.Memory, *topic.Registry) catalog.Catalog{
+		"it is rolled forward": func(_ *claimer, old *catalog.Memory, _ *topic.Registry) catalog.Catalog { return old },
+		"it is trimmed": func(c *claimer, _ *catalog.Memory, _ *topic.Registry) catalog.Catalog {
+			seen := c.tip.Position
+			c.open()
+			c.write(c.member, catalog.Delete(catalog.Key(c.band.Key(seen))))
+			return c.catalog
+		},
+		"it is damaged": func(c *claimer, _ *catalog.Memory, _ *topic.Registry) catalog.Catalog {
+			c.write(c.member, catalog.Put(c.band.Key(c.tip.Position), []byte("damaged")))
+			return c.catalog
+		},
+		"its band is dropped": func(c *claimer, _ *catalog.Memory, topics *topic.Registry) catalog.Catalog {
+			must(0, topics.Delete(c.ctx, topics.Current().ByName("t").ID))
+			c.write(c.member, catalog.Delete(c.band.After(0)))
+			return c.catalog
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				topics := must(topic.Open(s.ctx, s.catalog, s.member, quiet))
+				c := s.newClaimer(1)
+				old, seen := c.putBackPastALoss(2, func(string) {})
+				c.leave(seen)
+				member := must(c.startOn(happen(c, old, topics), c.store)).cfg.Cluster
+				era, _ := member.CurrentEra()
+				before := len(seen.Unverified(era))
+				must(0, VerifyWitnessed(c.ctx, member, seen))
+				if after := len(seen.Unverified(era)); before != 1 || after != 0 {
+					t.Errorf("%d claims were unverified, and %d still are", before, after)
+				}
+			})
+		})
+	}
+}
+
+// Catalog and bucket are the same as after that crash.
+func TestAPutBackPastALostSegmentIsNoticedThoughEveryBrokerDied(t *testing.T) {
 	eachLoss(t, func(c *claimer, lose func(string)) {
 		old := catalogtest.Copy(c.t, c.catalog)
 		lost, later := c.claim(), c.claim()

@@ -17,7 +17,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/witness"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // readStatements takes those about the catalog that is brought back.
@@ -49,14 +48,8 @@ func (b *builder) readStatements(ctx context.Context) error {
 }
 
 // readStatement returns nil for one that is lost.
-func (b *builder) readStatement(ctx context.Context, name string) (s *witness.Statement, _ error) {
-	err := backup.Insist(ctx, func() error {
-		data, err := b.store.Get(ctx, name, objstore.Whole)
-		if err == nil {
-			s, err = witness.Decode(data)
-		}
-		return err
-	})
+func (b *builder) readStatement(ctx context.Context, name string) (*witness.Statement, error) {
+	s, err := backup.ReadStatement(ctx, b.store, name)
 	if damage.Is(err) {
 		b.report(fmt.Errorf("%s, in which a broker told of the catalog's last moments, cannot be read: %w", name, err))
 		return nil, nil

@@ -286,7 +286,7 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	}
 	switch {
 	case errors.Is(err, ErrLacksEntries):
-		return c.abandon(ctx, err)
+		return c.Abandon(ctx, err)
 	case errors.Is(err, catalog.ErrConflict), errors.Is(err, errLapsed):
 		return nil // the next read tells what is left to do
 	case err != nil:

@@ -121,11 +121,11 @@ func (c *Cluster) wentBack(ctx context.Context, known catalog.Revision) error {
 // condemn stops this node, and seals the catalog. Otherwise that would catch up
 // with the known revision in time, and nothing would give it away.
 func (c *Cluster) condemn(ctx context.Context, now, known catalog.Revision) error {
-	return c.abandon(ctx, fmt.Errorf("the catalog is at revision %d, but it has been at %d: %w", now, known, ErrMismatch))
+	return c.Abandon(ctx, fmt.Errorf("the catalog is at revision %d, but it has been at %d: %w", now, known, ErrMismatch))
 }
 
-// abandon is condemn for any proof.
-func (c *Cluster) abandon(ctx context.Context, proof error) error {
+// Abandon stops this node and seals the catalog, given any proof that it has lost writes. It returns an error that wraps proof.
+func (c *Cluster) Abandon(ctx context.Context, proof error) error {
 	c.void.Store(true)
 	err := errors.Join(proof, c.seal(ctx))
 	c.stop(err)

@@ -16,7 +16,7 @@ import (
 // maxBands bounds a Log in a cluster whose topics come and go. The oldest bands are forgotten, which only costs their proofs.
 const maxBands = 4096
 
-// A Log is one broker's Statement in the making. It is safe for concurrent use, and a nil Log notes nothing.
+// A Log is one broker's Statement in the making, and outlives the catalog's runs. It is safe for concurrent use, and a nil Log notes nothing.
 type Log struct {
 	mu    sync.Mutex
 	bands map[lane.Band]*bandLog
@@ -24,7 +24,11 @@ type Log struct {
 
 type bandLog struct {
 	committed *lane.BandEntry // or nil
-	term      Term            // zero if the broker has made no claim
+	// verified says that a later era is known to have committed. earlier is the one from before a change of era, until that is known of it.
+	verified bool
+	earlier  *lane.BandEntry
+
+	term Term // zero if the broker has made no claim
 }
 
 // NewLog returns an empty one.
@@ -33,9 +37,52 @@ func NewLog() *Log { return &Log{bands: map[lane.Band]*bandLog{}} }
 // Committed notes an entry that the catalog holds.
 func (l *Log) Committed(e *lane.BandEntry) {
 	l.note(e, func(b *bandLog) {
-		if b.committed == nil || e.Position > b.committed.Position {
-			b.committed = e
+		last := b.committed
+		if last != nil && cmp.Or(cmp.Compare(e.Era, last.Era), cmp.Compare(e.Position, last.Position)) <= 0 {
+			return
 		}
+		if last != nil && last.Era < e.Era && !b.verified {
+			b.earlier = last
+		}
+		b.committed = e
+		b.verified = false
+	})
+}
+
+// Unverified returns the claims of an era's epoch from before that era, which no later era is known to have kept.
+func (l *Log) Unverified(before cluster.Era) (claims []*lane.BandEntry) {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, b := range l.bands {
+		for _, e := range b.ofEpoch(before) {
+			if cluster.Era(e.Era) < before && (e == b.earlier || !b.verified) {
+				claims = append(claims, e)
+			}
+		}
+	}
+	return claims
+}
+
+// Verified notes that a later era has kept some claims.
+func (l *Log) Verified(claims []*lane.BandEntry) {
+	for _, e := range claims {
+		l.note(e, func(b *bandLog) {
+			b.verified = b.verified || e == b.committed
+			if e == b.earlier {
+				b.earlier = nil
+			}
+		})
+	}
+}
+
+// ofEpoch returns the committed claims of an era's epoch, in order. A later epoch's were
+// read from a restored catalog, just before the broker noticed.
+func (b *bandLog) ofEpoch(era cluster.Era) []*lane.BandEntry {
+	return slices.DeleteFunc([]*lane.BandEntry{b.earlier, b.committed}, func(e *lane.BandEntry) bool {
+		return e == nil || cluster.Era(e.Era).Epoch() != era.Epoch()
 	})
 }
 
@@ -85,17 +132,16 @@ func (l *Log) Statement(era cluster.Era, image catalog.Revision) *Statement {
 	defer l.mu.Unlock()
 	s := &Statement{Era: era, Image: image}
 	for _, b := range l.bands {
-		// An entry of another epoch was read from a restored catalog, just before the broker noticed.
-		if b.committed != nil && cluster.Era(b.committed.Era).Epoch() == era.Epoch() {
-			s.Committed = append(s.Committed, b.committed)
-			s.Era = max(s.Era, cluster.Era(b.committed.Era))
+		for _, e := range b.ofEpoch(era) {
+			s.Committed = append(s.Committed, e)
+			s.Era = max(s.Era, cluster.Era(e.Era))
 		}
 		if b.term != (Term{}) {
 			s.Terms = append(s.Terms, b.term)
 			s.Era = max(s.Era, b.term.Era)
 		}
 	}
-	slices.SortFunc(s.Committed, func(a, b *lane.BandEntry) int { return cmp.Compare(a.Band, b.Band) })
+	slices.SortStableFunc(s.Committed, func(a, b *lane.BandEntry) int { return cmp.Compare(a.Band, b.Band) })
 	slices.SortFunc(s.Terms, func(a, b Term) int { return cmp.Compare(a.Band, b.Band) })
 	return s
 }

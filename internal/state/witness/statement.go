@@ -38,7 +38,7 @@ type Statement struct {
 	Era cluster.Era
 	// Image is the revision of the newest image of keys that it knew to be stored, or zero.
 	Image catalog.Revision
-	// Committed has the newest claim of each band that it saw committed.
+	// Committed has the newest claim of each band that it saw committed, after an earlier era's if that may have been lost.
 	Committed []*lane.BandEntry
 	// Terms has the newest term of each band in which it made a claim.
 	Terms []Term
