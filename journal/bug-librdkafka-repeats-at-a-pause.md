@@ -49,18 +49,34 @@ Such a producer writes to a broker under several ids, and only the broker's own 
 
 The cost is as above, for each id: for 70 s the producer is shown up to 255 more brokers for each lost one.
 
+## Two more gaps, closed
+
+**The application lists all topics.** That reply had no stand-ins, even on a connection that had written. Now it has. `bench/resends/run tarn pauses --list-topics` made no copies before or after, in one run each.
+But with `retries=0` about 120 events of each producer failed before, and 1,400 after: the rest had been sent again unasked.
+
+**The broker wakes.** A producer that writes to one broker asks that one for Metadata, and so hears nothing during its pause. On waking, the broker closes the connection. The producer then asks another over a new connection,
+and traces showed it being told for 50 to 260 ms more that the first is gone. If it has connected there again by then, it hangs up on batches that are being stored.
+So for a second after an absence a broker refuses such a producer (`refuseWhileUnlisted`), unless it is the only one.
+The evidence is thin. Two of eight producers made 3 copies each in one run of `--one-leader`, which had no trace. Several later runs of the old code made none, so this cause is inferred.
+
+## A third answer, built and undone
+
+A connection that is older than the loss, and has not written, was shown stand-ins once and then closed. A producer needs only one such reply, and an admin client would ask again and get the true list.
+Stock 2.16 did take the stand-in that way. But two admin clients that listed a topic and then at once the groups timed out, waiting for the stand-in. One that waited 300 ms between the two was served.
+Without the change, all eight that reached a running broker were served. It would have done so after every planned stop too.
+
+It also gains little. librdkafka asks the connection on which it last sent something (`rd_kafka_broker_weight_usable`), which for a busy producer is one that has written.
+
+## On Apache Kafka
+
+`bench/resends/run kafka pauses --faults 6 --rate 1000`, with Kafka 4.4.0 and librdkafka 2.16, once. The two producers with `retries=0` made 2 copies each, in 130,000 events.
+They also had 24,884 and 37,587 acknowledged events behind a later one. The same command on Tarn gave neither, in 94,000 events of each.
+
 ## Still open
 
-These are by reading. One reply without the stand-in is enough, if it is the first to leave the broker out.
+Both are by reading. One reply without the stand-in is enough, if it is the first to leave the broker out.
 
-- **A producer gets stand-ins only on a connection that has written without idempotence**, and may ask on another. Admin clients ask in the same words, and would wait for a stand-in in vain.
-  `TestALibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat` is expected to fail.
-- The broker that is asked started after the loss, and never saw the lost one.
-- The application itself asks for all topics just then.
-- Its client id has `connections=`, and a broker that is still listed stops being sent writes, as when it is drained. Its extra ids are then left out at once. Stand-ins for those were not tried: they would fail events at each planned move.
-  `TestEachIDOfADrainedBrokerStaysListed` shows that they are left out, and is expected to fail.
-
-Apache Kafka was not run for this. It too leaves a fenced broker out of Metadata, so the same client should repeat what that had replicated and not answered, in a far shorter window.
-
-The first case cannot be mended at the broker that is asked. The producer may never have written to it, and then it has seen only what an admin client sends.
-`TestOnlyLibrdkafkasProducersAreShownStandIns` requires the opposite answer to such a request. Both answers have been tried, as told above. Brokers would have to tell each other which clients produce.
+- **The producer asks over a connection on which it has not written.** That broker has then seen only what an admin client sends, which would wait for a stand-in in vain.
+  `TestALibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat` is expected to fail, and `TestOnlyLibrdkafkasProducersAreShownStandIns` requires the opposite answer to the same bytes.
+  Not built: a second port on each broker, as the stand-ins' address, that lists no groups and refuses every batch. It would serve both clients, wherever that port can be reached.
+- **The broker that is asked started after the loss,** and never saw the lost one. The catalog would have to keep who was a member lately.

@@ -1,4 +1,4 @@
-# librdkafka was reordered at a move, though it had `retries=0` (narrowed)
+# librdkafka was reordered at a move, though it had `retries=0` (fixed)
 
 **How it showed.** The case of [P12](bug-p12-order-at-a-move.md), with librdkafka, broke promise 19 in four runs of six: 33 to 98 inversions in about 108,000 events, and no error.
 
@@ -37,7 +37,7 @@ From version 4 of Produce the protocol obliges a client to understand it.
 
 **Cost.** A client that we do not know, without idempotence, that does not retry a storage error now fails events at a move. A renamed librdkafka 1.4 or 1.5.0 is one.
 
-## Open: before 1.6
+## Before 1.6
 
 We read `rd_kafka_handle_Produce_error` of 1.5.0 for an answer that would do. Each falls into one of four kinds:
 
@@ -49,7 +49,7 @@ We read `rd_kafka_handle_Produce_error` of 1.5.0 for an answer that would do. Ea
 | Closing the connection | Counts, and looks for the leader | Sends all that was in flight again, so events are stored twice |
 
 A request does not say what `retries` is. So each cure for `retries=0` would make every such producer on its defaults fail or repeat events at a move. Kafka gives it the first answer too.
-`TestALibrdkafkaThatIsVeryOldIsNotMadeToSendAnOvertakenBatchAgain` is expected to fail.
+That was the wrong conclusion: see the last section.
 
 ### A fifth answer, built and undone
 
@@ -63,3 +63,29 @@ Stock 1.5.0 sent about 24,000 events a run while three brokers restarted in turn
 
 It seems not to look for the leader after every close, and spends its two retries at the same broker. Closing only for an overtaken batch, and not at a leaving broker, failed no event, but left up to 5 inversions.
 It would also fail a producer that is refused for another's write. So neither was kept.
+
+### Two answers in turn, which is the fix
+
+No request says what `retries` is, but the client's next step does. A refusal is first NOT_ENOUGH_REPLICAS, which every release counts (`produce_refusal.go`).
+
+- A client that sends the refused batch's first event again has retries. From then on its connection gets NOT_LEADER_OR_FOLLOWER, which is free and makes it look for the leader. So the default of two retries is enough.
+- One that has not done so after a second has reported the failure. Its connection is answered and closed, which makes it look for the leader.
+
+An event is known by its topic, partition and a hash that includes its timestamp. The header's timestamp alone would not do: a burst has several batches in one millisecond.
+
+This answer also goes to clients whose name we do not know, in place of the storage error, which a renamed 1.5.0 gave up on and a renamed 1.5.2 did not count.
+Before 1.4 librdkafka gives no name. It is known by version 0 of ApiVersions together with a leader epoch of 0 in its batches.
+
+`bench/resends/run tarn restarts`, with stock clients on three busy cores. One run in each row, of two producers of each kind:
+
+| | Events of each | `retries=0`: behind a later one | `retries=0`: failed | Defaults: failed, copies |
+|---|---|---|---|---|
+| 1.5.0 before, three restarts | 14,900 | 61 and 112 | 111 | 0, 0 |
+| 1.5.0, three restarts | 13,900 | 0 | 326 and 340 | 0, 0 |
+| 1.5.0, six restarts, Metadata every five minutes | 25,900 | 0 | 374 | 0, 0 |
+| 1.3.0, three restarts, Metadata every five minutes | 14,700 | 0 | 142 and 153 | 0, 0 |
+
+**Cost.** With `retries=0`, up to a second of a partition's events fail at a move. On the defaults a refusal costs one retry on each connection, so an event that three connections refuse or lose in a row fails.
+So does a compressed batch that is refused three times before it is parsed, on a connection that has not yet shown a retry. Neither was seen.
+A producer with `retries=0` that has seen an event fail, and at once sends it again with the same timestamp, passes for one with retries. It has then retried.
+Releases 1.4, 1.5.2 and 1.5.3 were not run.
