@@ -17,6 +17,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/tarnhq/tarn/internal/dev/larkfield"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
@@ -51,7 +52,7 @@ type sample struct {
 func samples(tb testing.TB, folds int) (all []sample) {
 	eventsPerS := float64(*partitions) * larkfield.PeakEventsPerS / larkfield.PeakPartitions
 	for _, topic := range larkfield.Topics(*partitions)[:4] {
-		layout, err := shred.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: schemaID, Type: schemaTypes[topic.Format], Text: topic.Schema}})
+		layout, err := evolve.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: schemaID, Type: schemaTypes[topic.Format], Text: topic.Schema}})
 		check(tb, err)
 		s := sample{name: topic.Name, layout: layout, level: level.Newest, json: topic.Format == larkfield.JSON}
 		feed, next := larkfield.NewFeed(topic, 1, schemaID), make([]record.Offset, topic.Partitions)

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
+	"github.com/tarnhq/tarn/internal/format/infer"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -25,7 +27,7 @@ const (
 func (s sample) inferred(tb testing.TB) sample {
 	s.layout = tablefile.Layout{Extra: true}
 	s.fold(tb, newWriter(tb, s.layout))
-	s.layout = shred.Infer(s.layout, s.survey)
+	s.layout = infer.Infer(s.layout, s.survey)
 	return s
 }
 
@@ -63,7 +65,7 @@ func BenchmarkInferred(b *testing.B) {
 					start := cpuTime(b)
 					_, sizes[i], _ = pair[i].fold(b, writers[i])
 					if pair[i].layout.CanInfer() { // as after every file
-						shred.Infer(pair[i].layout, pair[i].survey)
+						infer.Infer(pair[i].layout, pair[i].survey)
 					}
 					times[i] += cpuTime(b) - start
 				}
@@ -101,7 +103,7 @@ func publishedSamples(tb testing.TB) (all []sample) {
 		}
 		schema, err := json.Marshal(root)
 		check(tb, err)
-		layout, err := shred.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: schemaID, Type: shred.JSON, Text: string(schema)}})
+		layout, err := evolve.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: schemaID, Type: shred.JSON, Text: string(schema)}})
 		if err == nil {
 			name := strings.TrimSuffix(filepath.Base(file), ".jsonl")
 			all = append(all, sample{name: name, layout: layout, folds: [][]tablefile.Event{events}, events: len(events)})

@@ -23,7 +23,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/infer"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -66,8 +66,8 @@ const awkwardSet = "awkward"
 // In most sets every path must get a column. These have more paths than a table infers,
 // and must have got this many columns, or have names that can get none.
 var leastColumns = map[string]int{
-	"github": shred.MaxInferredColumns, "browsers": shred.MaxInferredColumns,
-	"countries": shred.MaxInferredColumns * 3 / 4, // beyond that, names must repeat
+	"github": infer.MaxInferredColumns, "browsers": infer.MaxInferredColumns,
+	"countries": infer.MaxInferredColumns * 3 / 4, // beyond that, names must repeat
 	"mime":      0,                                // no key repeats
 	awkwardSet:  25,
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/avro"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -35,7 +36,7 @@ func testDecoder(t testing.TB) decoder {
 }
 
 func decoderOf(t testing.TB, schemas ...shred.Schema) decoder {
-	evolved, err := shred.Evolve(shred.Layout{}, schemas)
+	evolved, err := evolve.Evolve(shred.Layout{}, schemas)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
-	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -37,8 +37,8 @@ var codes = []struct {
 	{schema.ErrVersionDeleted, 40406},
 	{schema.ErrVersionNotDeleted, 40407},
 	{schema.ErrIncompatible, 40901},
-	{shred.ErrInvalid, 42201},
-	{shred.ErrNotTable, 42201},
+	{evolve.ErrInvalid, 42201},
+	{evolve.ErrNotTable, 42201},
 	{schema.ErrInvalidLevel, 42203},
 	{schema.ErrInvalidMode, 42204},
 	{schema.ErrNotPermitted, 42205},

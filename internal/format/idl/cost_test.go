@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/descriptorpb"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -61,7 +62,7 @@ func TestSchemasThatMultiplyInTheParserAreRefused(t *testing.T) {
 		"a long message name": {shred.Protobuf, `syntax="proto3";message ` + long + "{" + series(8000, "int32 f%[1]d=%[1]d;", "") + "}", errLongName},
 	} {
 		withinMemory(t, name, func() {
-			if _, err := Parse(c.language, c.text, nil); !errors.Is(err, shred.ErrInvalid) || !strings.Contains(err.Error(), c.want.Error()) {
+			if _, err := Parse(c.language, c.text, nil); !errors.Is(err, evolve.ErrInvalid) || !strings.Contains(err.Error(), c.want.Error()) {
 				t.Errorf("%s gave %.100v", name, err)
 			}
 		})
@@ -150,12 +151,12 @@ func TestPlanningATableIsBoundedWhereTypesAreUsedOften(t *testing.T) {
 		text     string
 		want     error
 	}{
-		"properties": {shred.JSON, `{"definitions":{"d":{"properties":{` + series(9000, `"p%[1]d":true`, ",") + `}}},` + uses + `}`, shred.ErrNotTable},
+		"properties": {shred.JSON, `{"definitions":{"d":{"properties":{` + series(9000, `"p%[1]d":true`, ",") + `}}},` + uses + `}`, evolve.ErrNotTable},
 		"required names": {
-			shred.JSON, `{"definitions":{"d":{"required":[` + series(25_000, `"a"`, ",") + `],"properties":{` + series(900, `"p%[1]d":true`, ",") + `}}},` + uses + `}`, shred.ErrNotTable,
+			shred.JSON, `{"definitions":{"d":{"required":[` + series(25_000, `"a"`, ",") + `],"properties":{` + series(900, `"p%[1]d":true`, ",") + `}}},` + uses + `}`, evolve.ErrNotTable,
 		},
 		"a message in every plan": {
-			shred.Protobuf, `syntax="proto3";message B{B b=9000;` + series(5000, "int32 f%[1]d=%[1]d;", "") + "}" + series(6000, "message M%[1]d{B b=1;}", ""), shred.ErrNotTable,
+			shred.Protobuf, `syntax="proto3";message B{B b=9000;` + series(5000, "int32 f%[1]d=%[1]d;", "") + "}" + series(6000, "message M%[1]d{B b=1;}", ""), evolve.ErrNotTable,
 		},
 		"branches of one name": {shred.Avro, "[" + series(3000, `{"type":"fixed","size":1,"name":"n%[1]d.x"}`, ",") + "]", nil},
 		"an enum in every field": {
@@ -163,7 +164,7 @@ func TestPlanningATableIsBoundedWhereTypesAreUsedOften(t *testing.T) {
 		},
 	} {
 		withinMemory(t, name, func() {
-			layout, err := shred.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: 1, Type: c.language, Text: c.text}})
+			layout, err := evolve.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: 1, Type: c.language, Text: c.text}})
 			if !errors.Is(err, c.want) {
 				t.Errorf("%s gave %.100v", name, err)
 			}

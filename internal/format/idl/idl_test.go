@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"pgregory.net/rapid"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -369,7 +370,7 @@ var kinds = []shred.Type{shred.Avro, shred.Protobuf, shred.JSON}
 func TestAMistakeIsRefused(t *testing.T) {
 	for _, text := range []string{`{`, `{"type":"nothing"}`, `{"$ref":"#/nowhere"}`, `[1]`, `import "absent.proto";`, strings.Repeat(`{"not":`, 3000) + "{}" + strings.Repeat("}", 3000)} {
 		for _, kind := range append(kinds, "XML") {
-			if _, err := Parse(kind, text, nil); !errors.Is(err, shred.ErrInvalid) {
+			if _, err := Parse(kind, text, nil); !errors.Is(err, evolve.ErrInvalid) {
 				t.Errorf("%s %.30s: %v", kind, text, err)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -123,7 +124,7 @@ func (l *jsonLinker) build(tree any, addresses []string, draft string) (*jsonSch
 	if id := strings.TrimSuffix(n.text("$id"), "#"); strings.HasPrefix(id, "#") {
 		l.targets[document+id] = n
 	} else if id != "" {
-		document = shred.ResolveURI(document, id)
+		document = evolve.ResolveURI(document, id)
 		addresses = slices.Compact([]string{addresses[0], id + "#", document + "#"})
 	}
 	n.document = document
@@ -210,7 +211,7 @@ func (l *jsonLinker) link() error {
 			return errTooDeep
 		}
 		base, _ := path.Split(r.document)
-		documents := []string{cmp.Or(name, r.document), base + name, path.Clean(name), shred.ResolveURI(r.document, name)}
+		documents := []string{cmp.Or(name, r.document), base + name, path.Clean(name), evolve.ResolveURI(r.document, name)}
 		for _, document := range documents {
 			r.from.ref = cmp.Or(r.from.ref, l.targets[document+"#"+fragment])
 		}

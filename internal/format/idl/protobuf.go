@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/descriptorpb"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -237,7 +238,7 @@ func compile(main protocompile.SearchResult, references []shred.Reference) (prot
 		}
 		return protocompile.SearchResult{}, fmt.Errorf("%s: %w", path, fs.ErrNotExist)
 	}
-	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: shred.WithBuiltInImports(protocompile.ResolverFunc(find))}
+	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: evolve.WithBuiltInImports(protocompile.ResolverFunc(find))}
 	if main.Proto != nil {
 		compiler.SourceInfoMode = protocompile.SourceInfoStandard // or it drops placeNested's work
 	}

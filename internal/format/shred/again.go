@@ -32,8 +32,8 @@ func (l Layout) ForOldRows() Layout {
 // widened returns l with plans of its own, each of which has borrowed the fields of its other versions.
 // Beyond maxBorrowedFields the oldest plans do without, and their rows keep such fields in _kafka_extra.
 func (l Layout) widened() Layout {
-	l, _ = l.unpacked() // if they are malformed, NewShredder says so
-	members := newJSONMembers(l)
+	l, _ = l.Unpacked() // if they are malformed, NewShredder says so
+	members := NewJSONMembers(l)
 	plans := slices.Clone(l.Plans)
 	fills := slices.Clone(l.Fills)
 	var lent []Fill
@@ -71,12 +71,12 @@ func (l Layout) borrowedFills(plan int, wide *Field, versions []int) (fills []Fi
 		return nil
 	}
 	numbers := map[int]int32{} // of the borrowed fields, by column
-	wide.each(func(f *Field) { numbers[f.Column] = f.Number })
-	l.Plans[plan].Root.each(func(f *Field) { delete(numbers, f.Column) })
+	wide.Each(func(f *Field) { numbers[f.Column] = f.Number })
+	l.Plans[plan].Root.Each(func(f *Field) { delete(numbers, f.Column) })
 
 	lenders := map[int]int{} // by column
 	for _, v := range versions {
-		l.Plans[v].Root.each(func(f *Field) {
+		l.Plans[v].Root.Each(func(f *Field) {
 			if number, ok := numbers[f.Column]; ok && number == f.Number {
 				lenders[f.Column] = v
 				delete(numbers, f.Column)
@@ -106,14 +106,6 @@ func withdraw(fills []Fill, plan int, theirs []Fill) {
 	}
 }
 
-// each visits all the fields under f.
-func (f *Field) each(visit func(*Field)) {
-	for _, child := range f.Fields {
-		visit(child)
-		child.each(visit)
-	}
-}
-
 // A filling is where one plan's rows get a column from that the plan lacks.
 type filling uint8
 
@@ -125,7 +117,7 @@ const (
 
 // filledIn returns the fillings of a plan, by column.
 func (l Layout) filledIn(plan int) map[int]filling {
-	own := originsOf(l.Plans[plan].Root)
+	own := OriginsOf(l.Plans[plan].Root)
 	filled := map[int]filling{}
 	for _, f := range l.Fills { // each comes after that of its source
 		if !slices.Contains(f.Plans, plan) {
@@ -198,7 +190,7 @@ func widenMessage(f *Field, others []*Field, filled map[int]filling, inBorrowed 
 		theirs = append(theirs, other.Fields...)
 	}
 	// A spare field's type refers to the Records of its own plan.
-	theirs = slices.DeleteFunc(theirs, func(field *Field) bool { return field.Wire == wireSpare })
+	theirs = slices.DeleteFunc(theirs, func(field *Field) bool { return field.Wire == WireSpare })
 	for _, field := range theirs {
 		clashes := func(have *Field) bool {
 			return have.Column == field.Column || have.Name == field.Name || have.Number == field.Number
@@ -211,14 +203,14 @@ func widenMessage(f *Field, others []*Field, filled map[int]filling, inBorrowed 
 			if !inBorrowed {
 				borrowed.defaulted = filled[field.Column] == fromDefault
 				borrowed.Implicit = field.Implicit && borrowed.defaulted
-				borrowed.borrowed = true
+				borrowed.Borrowed = true
 			}
 			fields = append(fields, &borrowed)
 		}
 	}
 	wide.Fields = nil
 	for _, field := range fields {
-		wide.Fields = append(wide.Fields, widenMessage(field, theirs, filled, inBorrowed || field.borrowed))
+		wide.Fields = append(wide.Fields, widenMessage(field, theirs, filled, inBorrowed || field.Borrowed))
 	}
 	return &wide
 }
@@ -227,7 +219,7 @@ func withoutSpares(f *Field) *Field {
 	c := *f
 	c.Fields = nil
 	for _, child := range f.Fields {
-		if child.Wire != wireSpare {
+		if child.Wire != WireSpare {
 			c.Fields = append(c.Fields, withoutSpares(child))
 		}
 	}

@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"encoding/binary"
@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 	"pgregory.net/rapid"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 func zigzagOf(n int64) string { return string(binary.AppendVarint(nil, n)) }
@@ -26,7 +28,7 @@ func protobufMember(number protowire.Number, b string) string {
 
 // oneAvroField returns the table of a record with the field v. rest is the field's JSON after its name.
 func oneAvroField(t failer, rest string) *table {
-	return evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: `{"type":"record","name":"R","fields":[{"name":"v",` + rest + `}]}`})
+	return evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Text: `{"type":"record","name":"R","fields":[{"name":"v",` + rest + `}]}`})
 }
 
 func (tb *table) typeOf(name string) string {
@@ -115,7 +117,7 @@ func TestAnAnnotatedAvroFieldShowsWhatItMeans(t *testing.T) {
 
 func TestAnAvroValueWhoseSchemaIsBytesHasNoLength(t *testing.T) {
 	for _, text := range []string{`"bytes"`, `{"type":"bytes"}`} {
-		tb := evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: text})
+		tb := evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Text: text})
 		for _, value := range []string{"\nHello!", "order 17", ""} {
 			example{text, string(frame(1)) + value, "typed", row{"value": value}}.run(t, tb)
 		}
@@ -126,14 +128,14 @@ func TestAnAvroValueWhoseSchemaIsBytesHasNoLength(t *testing.T) {
 		`{"type":"bytes","logicalType":"decimal","precision":9,"scale":2}`:  "1250",
 		`{"type":"bytes","logicalType":"decimal","precision":50,"scale":2}`: "12.50",
 	} {
-		example{text, string(frame(1, 0x04, 0xe2)), "typed", row{"value": want}}.run(t, evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: text}))
+		example{text, string(frame(1, 0x04, 0xe2)), "typed", row{"value": want}}.run(t, evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Text: text}))
 	}
-	optional := evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: `["null","bytes"]`})
+	optional := evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Text: `["null","bytes"]`})
 	example{"in a union", string(frame(1)) + "\x02\nHello", "typed", row{"value": "Hello"}}.run(t, optional)
 }
 
 // wantStoredOnce fails if a shape has had to keep the bytes of a value.
-func wantStoredOnce(t failer, result Row, overhead int) {
+func wantStoredOnce(t failer, result shred.Row, overhead int) {
 	t.Helper()
 	if result.Shape == nil || len(result.Shape) > overhead {
 		t.Fatalf("the shape is %q (unfit: %q)", result.Shape, result.Unfit)
@@ -147,7 +149,7 @@ func TestADecimalsTextIsExactAndGivesItsBytesBack(t *testing.T) {
 		scale := rapid.Int64Range(0, 60).Draw(t, "scale")
 		result, columns := tb.shred(t, []byte(string(frame(1))+zigzagOf(scale)+avroSized(string(unscaled))))
 		wantStoredOnce(t, result, 14)
-		want := new(big.Rat).SetFrac(signedInteger(unscaled), new(big.Int).Exp(big.NewInt(10), big.NewInt(scale), nil))
+		want := new(big.Rat).SetFrac(shred.SignedInteger(unscaled), new(big.Int).Exp(big.NewInt(10), big.NewInt(scale), nil))
 		wantColumns(t, unscaled, columns["v"], want.FloatString(int(scale)))
 	})
 }
@@ -163,7 +165,7 @@ func TestEveryTimeOfDayGivesItsBytesBack(t *testing.T) {
 }
 
 func wellKnownTable(t failer) *table {
-	return evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Type: Protobuf, Text: `syntax = "proto3";
+	return evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Type: shred.Protobuf, Text: `syntax = "proto3";
 		import "google/protobuf/struct.proto"; import "confluent/type/decimal.proto";
 		message E {
 			google.protobuf.Struct props = 1; google.protobuf.Value one = 2; google.protobuf.ListValue all = 3;
@@ -174,9 +176,9 @@ func wellKnownTable(t failer) *table {
 func TestWellKnownMessagesShowWhatTheyMean(t *testing.T) {
 	m := protobufMember
 	entry := func(key, value string) string { return m(1, m(1, key)+m(2, value)) }
-	number := func(v float64) string { return string(le.AppendUint64([]byte{0x11}, math.Float64bits(v))) }
+	number := func(v float64) string { return string(shred.LE.AppendUint64([]byte{0x11}, math.Float64bits(v))) }
 	deep := ""
-	for range 2 * maxJSONDepth {
+	for range 2 * shred.MaxJSONDepth {
 		deep = m(6, m(1, deep))
 	}
 	tb := wellKnownTable(t)
@@ -230,5 +232,5 @@ func FuzzRecoded(f *testing.F) {
 	for arg, text := range []string{"", "10:15:30.123000", "-12.50", `{"a":[1,{"b":"\n"}]}`, "true", `[null,""]`} {
 		f.Add(uint32(arg), []byte(text))
 	}
-	f.Fuzz(func(_ *testing.T, arg uint32, text []byte) { appendRecoded(nil, arg, 1, text) })
+	f.Fuzz(func(_ *testing.T, arg uint32, text []byte) { shred.AppendRecoded(nil, arg, 1, text) })
 }

@@ -56,7 +56,7 @@ func (s *Shredder) keepBeside(f *field, text []byte) {
 
 // noteCoerced follows jsonDrifted. Only a type that the value's own schema declares makes its reading an error.
 func (s *Shredder) noteCoerced(f *field, value []byte) {
-	if f.borrowed || f.Adopted || s.undeclared || s.isLenient() || f.allows(value) || s.isUnnamed(f) {
+	if f.Borrowed || f.Adopted || s.undeclared || s.isLenient() || f.allows(value) || s.isUnnamed(f) {
 		return
 	}
 	if _, size := nonFiniteAt(value); size > 0 && f.OrNumber {
@@ -78,7 +78,7 @@ func (s *Shredder) noteLength(f *field) {
 
 // watchSource has the field under root that f copies look out for the integers that f would round.
 func (f *fill) watchSource(root *field) {
-	if f.Exact || !isInteger(f.from.Kind) || !isFloating(f.to.Kind) && f.Factor != fromNanos {
+	if f.Exact || !IsInteger(f.from.Kind) || !IsFloating(f.to.Kind) && f.Factor != fromNanos {
 		return
 	}
 	// An optional comes before its branch.
@@ -107,27 +107,27 @@ func (s *Shredder) keepIfRounded(f *field, values int) {
 	}
 }
 
-// factor returns the Factor for numbers in the unit of a time that is so encoded.
-func (w wire) factor() int64 {
+// Factor returns the Factor for numbers in the unit of a time that is so encoded.
+func (w Wire) Factor() int64 {
 	switch w {
-	case wireMillis:
+	case WireMillis:
 		return microsPerMilli
-	case wireNanos:
+	case WireNanos:
 		return fromNanos
 	}
 	return 1
 }
 
-// doubtedUnits returns the columns that have plain numbers as times of one unit, though some version has another.
+// DoubtedUnits returns the columns that have plain numbers as times of one unit, though some version has another.
 // That may be a correction or a real change, so those numbers have two readings. l's Fills must not be packed.
-func (l Layout) doubtedUnits() map[int]bool {
+func (l Layout) DoubtedUnits() map[int]bool {
 	doubted := map[int]bool{}
 	for _, f := range l.Fills {
 		if f.Factor == 0 {
 			continue
 		}
 		for _, p := range l.Plans {
-			if own := fieldOf(p.Root, f.Column); own != nil && formOf(own.value()) != formNull && own.value().Wire.factor() != f.Factor {
+			if own := FieldOf(p.Root, f.Column); own != nil && !own.isAlwaysNull() && own.Value().Wire.Factor() != f.Factor {
 				doubted[f.Column] = true
 			}
 		}

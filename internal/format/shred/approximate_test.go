@@ -1,8 +1,10 @@
-package shred
+package shred_test
 
 import (
 	"testing"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 func TestTheNanosecondsOfAJSONTimeAreInSomeColumn(t *testing.T) {
@@ -30,7 +32,7 @@ func TestAValueThatBreaksItsJSONSchemasTypeHasAnError(t *testing.T) {
 }
 
 func TestAProtobufValueThatItsCellOnlyApproachesShowsThat(t *testing.T) {
-	tb := evolvedTable(t, Layout{Extra: true}, protobufFile(1, `import "google/protobuf/timestamp.proto";
+	tb := evolvedTable(t, shred.Layout{Extra: true}, protobufFile(1, `import "google/protobuf/timestamp.proto";
 		message M { google.protobuf.Timestamp at = 1; repeated S states = 2; int32 n = 3; map<string, S> by = 4; } enum S { NEW = 0; }`))
 	for _, e := range []example{
 		{"nanoseconds", "\x0a\x05\x08\x01\x10\xe9\x07", "typed", row{"at": int64(1_000_001), extra: `{"at":"1970-01-01T00:00:01.000001001Z"}`}},
@@ -45,6 +47,6 @@ func TestAProtobufValueThatItsCellOnlyApproachesShowsThat(t *testing.T) {
 }
 
 func TestUnframedProtobufThatIsCutToFitItsSchemaHasAnError(t *testing.T) {
-	tb := unframedTable(t, Layout{Extra: true}, protobufFile(2, `message M { int32 n = 1; }`))
+	tb := unframedTable(t, shred.Layout{Extra: true}, protobufFile(2, `message M { int32 n = 1; }`))
 	example{"wide", "\x08\x81\x80\x80\x80\x10", "n: too large", row{"n": int64(1)}}.run(t, tb)
 }

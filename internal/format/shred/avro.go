@@ -26,7 +26,7 @@ func (s *Shredder) avroValue(f *field, rep uint8) {
 	}
 	start := s.at
 	switch f.Wire {
-	case wireNatural:
+	case WireNatural:
 		if f.Kind != column.Struct {
 			s.avroBlocks(f, rep)
 			return
@@ -35,24 +35,24 @@ func (s *Shredder) avroValue(f *field, rep uint8) {
 			s.avroValue(child, rep)
 		}
 		s.endStruct(f, rep)
-	case wireSpare:
+	case WireSpare:
 		s.avroSpare(f)
-	case wireNull:
+	case WireNull:
 		f.addNull(rep)
-	case wireEmpty:
+	case WireEmpty:
 		f.vector.AddNumber(rep, 1)
 		s.emit(opSkip, f, start, start)
-	case wireOptional, wireUnion:
+	case WireOptional, WireUnion:
 		s.avroUnion(f, rep)
-	case wireFixed32, wireFixed64:
+	case WireFixed32, WireFixed64:
 		s.fixed(f, rep)
-	case wireBytes, wireFixed:
+	case WireBytes, WireFixed:
 		s.avroBytes(f, rep)
-	case wireDigits, wireScaledDigits:
+	case WireDigits, WireScaledDigits:
 		s.avroDecimalText(f, rep)
-	case wireNanos:
+	case WireNanos:
 		s.avroNanos(f, rep)
-	case wireClock:
+	case WireClock:
 		s.avroClock(f, rep)
 	default:
 		values := len(f.vector.Numbers)
@@ -126,16 +126,16 @@ func (s *Shredder) avroNumber(f *field, rep uint8) {
 	fits := !s.broken
 	s.require(fits && s.shortest(start))
 	switch {
-	case f.Wire == wireEnum:
+	case f.Wire == WireEnum:
 		if fits = fits && n == int64(int32(n)) && s.addSymbol(f, rep, int32(n)); fits {
 			s.emit(opZigzagEnum, f, start, s.at)
 			s.argument(uint32(f.Enum))
 			return
 		}
-	case f.Wire == wireMillis:
+	case f.Wire == WireMillis:
 		fits = fits && isOfYears1To9999(n, 1e3)
 		n, code = n*1000, opZigzagMillis
-	case f.Wire == wireVarint:
+	case f.Wire == WireVarint:
 		n, code, fits = int64(raw), opVarint, fits && raw <= 1
 	case f.Kind == column.Timestamp || f.Kind == column.TimestampTZ:
 		fits = fits && isOfYears1To9999(n, 1e6)
@@ -154,7 +154,7 @@ func (s *Shredder) avroNumber(f *field, rep uint8) {
 
 func (s *Shredder) avroBytes(f *field, rep uint8) {
 	start, size, code, shortest := s.at, int64(f.Size), opVerbatim, true
-	hasLength := f.Wire == wireBytes && !f.Rest
+	hasLength := f.Wire == WireBytes && !f.Rest
 	if f.Rest {
 		s.noteLength(f)
 		size = int64(len(s.in) - start)
@@ -185,7 +185,7 @@ func (s *Shredder) avroBytes(f *field, rep uint8) {
 
 func (s *Shredder) avroDecimalText(f *field, rep uint8) {
 	scale, size := int64(f.Decimals), int64(f.Size)
-	if f.Wire == wireScaledDigits {
+	if f.Wire == WireScaledDigits {
 		scale = s.zigzag(f)
 	}
 	if f.Rest {

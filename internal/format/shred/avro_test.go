@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"bytes"
@@ -12,10 +12,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 func TestAvroExamples(t *testing.T) {
-	tb := newTable(t, Schema{ID: 1, Text: `{"type":"record","name":"R","fields":[
+	tb := newTable(t, shred.Schema{ID: 1, Text: `{"type":"record","name":"R","fields":[
 		{"name":"n","type":"int"},
 		{"name":"s","type":["null","string"]},
 		{"name":"d","type":{"type":"bytes","logicalType":"decimal","precision":2,"scale":1}},
@@ -30,7 +31,7 @@ func TestAvroExamples(t *testing.T) {
 		{"too many digits", "\x02\x00\x02\x64\x00\x00", "d: not a decimal of its precision", row{"d": nil, "l": []any{}}},
 		{"not UTF-8", "\x02\x02\x02\xff\x02\x01\x00\x00", "s: not valid UTF-8", row{"s": nil, "d": "1"}},
 		{"no such branch", "\x02\x04", "s: the union has no such branch", row{"n": int64(1), "l": nil}},
-		{"cut short", "\x02\x02\x7ea", "s: " + cutShort, row{"n": int64(1), "s": nil}},
+		{"cut short", "\x02\x02\x7ea", "s: " + shred.CutShort, row{"n": int64(1), "s": nil}},
 		{"trailing bytes", "\x02\x00\x02\x01\x00\x00!", "bytes follow the value", row{"n": int64(1)}},
 		{"endless nulls", "\x02\x00\x02\x01\x00\xfe\xff\xff\xff\xff\xff\xff\xff\x7f", "z: too many entries", row{"n": int64(1)}},
 	} {
@@ -68,7 +69,7 @@ func avroColumns(n *column.Node, v any) any {
 		return list
 	case time.Time:
 		if n.Kind == column.Date {
-			return v.Unix() / secondsPerDay
+			return v.Unix() / shred.SecondsPerDay
 		}
 		return v.UnixMicro()
 	case *big.Rat:
@@ -86,7 +87,7 @@ func avroColumns(n *column.Node, v any) any {
 	return v
 }
 
-func agreeOnAvro(t failer, tb *table, schema *avro.Schema, body []byte) Row {
+func agreeOnAvro(t failer, tb *table, schema *avro.Schema, body []byte) shred.Row {
 	result, columns := tb.shred(t, frame(1, body...))
 	// Only what both decoders accept can be compared.
 	var decoded any
@@ -124,7 +125,7 @@ var (
 )
 
 func TestAvroIsTypedAndAgreesWithAnotherDecoder(t *testing.T) {
-	s := schemaFile(t, 1, Avro, "all.avsc")
+	s := schemaFile(t, 1, shred.Avro, "all.avsc")
 	tb, schema := newTable(t, s), avro.MustParse(s.Text)
 	rapid.Check(t, func(t *rapid.T) {
 		body, err := schema.Encode(avroValue.Draw(t, "value"))
@@ -139,7 +140,7 @@ func TestAvroIsTypedAndAgreesWithAnotherDecoder(t *testing.T) {
 }
 
 func FuzzAvro(f *testing.F) {
-	s := schemaFile(f, 1, Avro, "all.avsc")
+	s := schemaFile(f, 1, shred.Avro, "all.avsc")
 	tb, schema := newTable(f, s), avro.MustParse(s.Text)
 	for seed := range 10 {
 		body, err := schema.Encode(avroValue.Example(seed))

@@ -43,14 +43,14 @@ func (s *Shredder) bytes(f *field, size uint64) []byte {
 // fixed reads a field of four or eight bytes.
 func (s *Shredder) fixed(f *field, rep uint8) {
 	start, code, size := s.at, opFixed64, uint64(8)
-	if f.Wire == wireFixed32 {
+	if f.Wire == WireFixed32 {
 		code, size = opFixed32, 4
 	}
 	switch b := s.bytes(f, size); {
 	case s.broken:
 		f.addNull(rep)
 		return
-	case f.Wire == wireFixed64:
+	case f.Wire == WireFixed64:
 		f.addInteger(rep, le.Uint64(b))
 	case f.Kind == column.Float:
 		code = opFloat32

@@ -98,7 +98,7 @@ func (s *Shredder) shredDeclining(value, header []byte) Row {
 
 // borrowedAncestor returns the borrowed Protobuf field that f is or lies in, or nil. f may be nil.
 func (f *field) borrowedAncestor() *field {
-	for f != nil && !(f.borrowed && f.Number != 0) {
+	for f != nil && !(f.Borrowed && f.Number != 0) {
 		f = f.parent
 	}
 	return f

@@ -26,19 +26,19 @@ func (f *fill) castsSoundly() bool {
 	to, from := f.to, f.from
 	switch {
 	case f.Exact:
-		return isFloating(to.Kind) && isInteger(from.Kind)
+		return IsFloating(to.Kind) && IsInteger(from.Kind)
 	case f.Factor != 0:
-		return (f.Factor == 1 || f.Factor == microsPerMilli || f.Factor == fromNanos) && isTime(to.Kind) && isNumber(from.Kind)
+		return (f.Factor == 1 || f.Factor == microsPerMilli || f.Factor == fromNanos) && IsTime(to.Kind) && IsNumber(from.Kind)
 	case to.Kind == column.String, to.Kind == column.Double && from.Kind == column.Decimal:
 		return true
-	case isInteger(to.Kind) && (from.Kind == column.Boolean || from.Kind == column.String && f.Symbols != nil):
+	case IsInteger(to.Kind) && (from.Kind == column.Boolean || from.Kind == column.String && f.Symbols != nil):
 		return true
 	case to.Kind == column.List && from.Kind == column.List:
 		return true
 	case to.Kind == column.Map && from.Kind == column.Map:
 		return to.Children[0].Type() == from.Children[0].Type()
 	}
-	return converts(to.Column, from.Column)
+	return Converts(to.Column, from.Column)
 }
 
 // addCast is addConverted for the further pairs of types that mix.holds allows, other than text.
@@ -46,7 +46,7 @@ func addCast(to *column.Vector, rep uint8, from *column.Vector, value int, f *Fi
 	switch kind, factor := to.Leaf.Kind, f.Factor; {
 	case f.Exact && !isExactIn(kind, from.Numbers[value]):
 		return false
-	case f.Cast && isInteger(kind) && from.Leaf.Kind == column.String: // an enum's symbol, or its digits
+	case f.Cast && IsInteger(kind) && from.Leaf.Kind == column.String: // an enum's symbol, or its digits
 		symbol := string(from.At(value))
 		n, err := strconv.ParseInt(cmp.Or(f.Symbols[symbol], symbol), 10, 32)
 		if err == nil {
@@ -128,7 +128,7 @@ type cellPrinter struct {
 // firstLeaf returns a leaf that value reads for each instance of f.
 func firstLeaf(f *field) int {
 	for _, child := range f.children {
-		if child.Wire != wireNull && child.Wire != wireSpare {
+		if child.Wire != WireNull && child.Wire != WireSpare {
 			return firstLeaf(child)
 		}
 	}
@@ -144,9 +144,9 @@ func (p *cellPrinter) value(f *field, unquoted bool) {
 	case def < f.node.Def:
 		p.skip(f)
 		p.write("null")
-	case f.Wire == wireOptional:
+	case f.Wire == WireOptional:
 		for _, branch := range f.children {
-			if branch.Wire != wireNull {
+			if branch.Wire != WireNull {
 				p.value(branch, unquoted)
 			}
 		}
@@ -169,7 +169,7 @@ func (p *cellPrinter) value(f *field, unquoted bool) {
 			}
 		}
 		p.write(brackets[1:])
-	case f.Wire == wireEmpty:
+	case f.Wire == WireEmpty:
 		p.write("{}")
 		at.Entry++
 		at.Value++
@@ -181,10 +181,10 @@ func (p *cellPrinter) value(f *field, unquoted bool) {
 }
 
 func (p *cellPrinter) members(f *field, unquoted bool) {
-	isUnion := f.Wire == wireUnion
+	isUnion := f.Wire == WireUnion
 	separator := "{"
 	for _, child := range f.children {
-		if child.Wire == wireNull && isUnion || child.Wire == wireSpare {
+		if child.Wire == WireNull && isUnion || child.Wire == WireSpare {
 			continue
 		}
 		leaf := firstLeaf(child)

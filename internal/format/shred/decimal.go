@@ -25,13 +25,13 @@ func convertsDecimal(to, from *column.Column) bool {
 
 // narrowsDecimal is narrows for such types.
 func narrowsDecimal(to, from *column.Column) bool {
-	holds, _ := wholeDigits(to)
-	_, needs := wholeDigits(from)
+	holds, _ := WholeDigits(to)
+	_, needs := WholeDigits(from)
 	return holds < needs || to.Scale < from.Scale
 }
 
-// wholeDigits returns with how many digits before the point a type has every number, and with how many it has any.
-func wholeDigits(c *column.Column) (every, some int) {
+// WholeDigits returns with how many digits before the point a type has every number, and with how many it has any.
+func WholeDigits(c *column.Column) (every, some int) {
 	switch c.Kind {
 	case column.Int:
 		return 9, 10

@@ -20,7 +20,7 @@ func (s *Shredder) noteMismatch(f *field, value []byte) {
 		return
 	}
 	reason := jsonExpectations[f.Kind]
-	if f.Wire == wireUnion {
+	if f.Wire == WireUnion {
 		reason = "its union has no branch for this value"
 	}
 	s.noteLack(f.path, reason)
@@ -44,12 +44,12 @@ func (s *Shredder) noteLack(path, reason string) {
 }
 
 // unnamedColumns returns those that a JSON member fills beside the one that has its name.
-func unnamedColumns(l Layout, members *jsonMembers) map[int]bool {
+func unnamedColumns(l Layout, members *JSONMembers) map[int]bool {
 	unnamed := map[int]bool{}
 	hasObjects := len(members.names[0]) > 0
-	for member, columns := range members.columns {
+	for member, columns := range members.Columns {
 		for _, f := range columns {
-			if len(columns) > 1 || member.parent == wholeValue && hasObjects {
+			if len(columns) > 1 || member.Parent == wholeValue && hasObjects {
 				unnamed[f.Column] = true
 			}
 		}
@@ -70,7 +70,7 @@ func (f *field) noteForeign(reason string, counts func(*column.Node) bool) {
 	}
 	for _, child := range f.children {
 		for _, echo := range child.echoes { // it may be a renamed field's, which only the former name fills
-			if !sameInSQL(echo.node.Name, child.Name) && counts(echo.node) {
+			if !SameInSQL(echo.node.Name, child.Name) && counts(echo.node) {
 				f.addForeign(echo.node.Name, reason)
 			}
 		}
@@ -80,8 +80,8 @@ func (f *field) noteForeign(reason string, counts func(*column.Node) bool) {
 
 // isBeyondJSON reports whether no plan for JSON has a member of n's name, so that no row can borrow it.
 func (s *Shredder) isBeyondJSON(n *column.Node) bool {
-	isWholeValue := slices.ContainsFunc(s.members.columns[jsonMember{wholeValue, bareName}], func(f *Field) bool { return f.Column == n.ID })
-	return !isWholeValue && len(s.members.columns[jsonMember{n.Parent.ID, n.Name}]) == 0
+	isWholeValue := slices.ContainsFunc(s.members.Columns[JSONMember{wholeValue, BareName}], func(f *Field) bool { return f.Column == n.ID })
+	return !isWholeValue && len(s.members.Columns[JSONMember{n.Parent.ID, n.Name}]) == 0
 }
 
 // jsonDrifted reads a value that is not of f's type as one that is. It reports false, having added

@@ -25,20 +25,22 @@ const wholeValue = -1
 // echoBytesPerEntry is how much of a value an echo reads again for the price of an entry.
 const echoBytesPerEntry = 64
 
-// jsonMembers sums up all of a layout's plans for JSON. Its Fields require nothing.
-type jsonMembers struct {
+// JSONMembers sums up all of a layout's plans for JSON. Its Fields require nothing.
+type JSONMembers struct {
 	// names has the members of each struct, by the id of its column. The root's is 0.
 	names map[int][]string
-	// columns has a Field for each column of a member, the newest first.
-	columns map[jsonMember][]*Field
+	// Columns has a Field for each column of a member, the newest first.
+	Columns map[JSONMember][]*Field
 }
 
-type jsonMember struct {
-	parent int
-	name   string
+// A JSONMember is a name in the objects of one struct.
+type JSONMember struct {
+	Parent int
+	Name   string
 }
 
-func newJSONMembers(l Layout) *jsonMembers {
+// NewJSONMembers returns those of l.
+func NewJSONMembers(l Layout) *JSONMembers {
 	var roots []*Field
 	for _, p := range slices.Backward(l.Plans) {
 		if p.Type == JSON {
@@ -48,24 +50,24 @@ func newJSONMembers(l Layout) *jsonMembers {
 	if l.Inferred != nil {
 		roots = append(roots, l.Inferred)
 	}
-	all := &jsonMembers{names: map[int][]string{}, columns: map[jsonMember][]*Field{}}
+	all := &JSONMembers{names: map[int][]string{}, Columns: map[JSONMember][]*Field{}}
 	all.merge(roots)
 	for _, e := range l.Echoes {
 		if e.Field == nil {
 			continue
 		}
-		member := jsonMember{e.Parent, e.Field.Name}
-		isBound := slices.ContainsFunc(all.columns[member], func(f *Field) bool { return f.Column == e.Field.Column })
-		if !isBound && len(all.columns[member]) > 0 {
-			all.columns[member] = append(all.columns[member], e.Field)
+		member := JSONMember{e.Parent, e.Field.Name}
+		isBound := slices.ContainsFunc(all.Columns[member], func(f *Field) bool { return f.Column == e.Field.Column })
+		if !isBound && len(all.Columns[member]) > 0 {
+			all.Columns[member] = append(all.Columns[member], e.Field)
 		}
 	}
 	return all
 }
 
-// structID is where jsonMembers has the members of f.
-func structID(f *Field) int {
-	if f.Wire == wireBare {
+// StructID is where JSONMembers has the members of f.
+func StructID(f *Field) int {
+	if f.Wire == WireBare {
 		return wholeValue
 	}
 	return f.Column
@@ -73,7 +75,7 @@ func structID(f *Field) int {
 
 // merge returns one Field for several that fill the same column, or are roots. It must meet
 // each column only once, though the whole value and a member called "value" can share one.
-func (all *jsonMembers) merge(versions []*Field) *Field {
+func (all *JSONMembers) merge(versions []*Field) *Field {
 	if len(versions) == 0 {
 		return nil
 	}
@@ -91,31 +93,31 @@ func (all *jsonMembers) merge(versions []*Field) *Field {
 	merged := *versions[0]
 	merged.Required = false
 	merged.Nullable = true
-	merged.borrowed = true
+	merged.Borrowed = true
 	merged.Fields = nil
 	listed := map[[2]int]bool{} // by the ids of a struct and a column
 	for _, version := range versions {
 		for _, own := range version.Fields {
-			member := jsonMember{structID(version), own.Name}
-			if listed[[2]int{member.parent, own.Column}] {
+			member := JSONMember{StructID(version), own.Name}
+			if listed[[2]int{member.Parent, own.Column}] {
 				continue
 			}
-			listed[[2]int{member.parent, own.Column}] = true
+			listed[[2]int{member.Parent, own.Column}] = true
 
 			child := *children[own.Column]
 			child.Name = own.Name
-			if all.columns[member] == nil {
-				all.names[member.parent] = append(all.names[member.parent], child.Name)
+			if all.Columns[member] == nil {
+				all.names[member.Parent] = append(all.names[member.Parent], child.Name)
 				merged.Fields = append(merged.Fields, &child)
 			}
-			all.columns[member] = append(all.columns[member], &child)
+			all.Columns[member] = append(all.Columns[member], &child)
 		}
 	}
 	return &merged
 }
 
 // widen returns a copy of f with the members that only other plans have, at any depth.
-func (all *jsonMembers) widen(f *Field) *Field {
+func (all *JSONMembers) widen(f *Field) *Field {
 	wide := *f
 	wide.Fields = nil
 	names, ids := map[string]bool{}, map[int]bool{}
@@ -124,8 +126,8 @@ func (all *jsonMembers) widen(f *Field) *Field {
 		names[child.Name] = true
 		ids[child.Column] = true
 	}
-	for _, name := range all.names[structID(f)] {
-		newest := all.columns[jsonMember{structID(f), name}][0]
+	for _, name := range all.names[StructID(f)] {
+		newest := all.Columns[JSONMember{StructID(f), name}][0]
 		if f.Kind == column.Struct && !names[name] && !ids[newest.Column] {
 			wide.Fields = append(wide.Fields, newest)
 		}
@@ -137,8 +139,8 @@ func (all *jsonMembers) widen(f *Field) *Field {
 // may have changed between an object with columns and a bare value, so there can be one of each.
 func (s *Shredder) compilePlain(latest *Field) error {
 	object := &Field{Kind: column.Struct}
-	bare := &Field{Kind: column.Struct, Wire: wireBare}
-	if latest.Wire == wireBare {
+	bare := &Field{Kind: column.Struct, Wire: WireBare}
+	if latest.Wire == WireBare {
 		bare = latest
 	} else {
 		object = latest
@@ -152,7 +154,7 @@ func (s *Shredder) compilePlain(latest *Field) error {
 		}
 	}
 	if len(object.Fields) > 0 || s.plain == nil {
-		if s.plainObject, err = s.compileJSON(object, s.members.columns[jsonMember{wholeValue, bareName}]); err != nil {
+		if s.plainObject, err = s.compileJSON(object, s.members.Columns[JSONMember{wholeValue, BareName}]); err != nil {
 			return err
 		}
 	}
@@ -165,12 +167,12 @@ func (s *Shredder) compilePlain(latest *Field) error {
 // compileObject returns the root for the objects that name a schema without properties, if other
 // versions have columns for their members. Otherwise it returns nil. All such plans share one.
 func (s *Shredder) compileObject(p Plan) (_ *field, err error) {
-	if p.Type != JSON || p.Root.Wire != wireBare || len(s.members.names[0]) == 0 {
+	if p.Type != JSON || p.Root.Wire != WireBare || len(s.members.names[0]) == 0 {
 		return nil, nil
 	}
 	if s.anyObject == nil {
 		object := s.members.widen(&Field{Kind: column.Struct})
-		s.anyObject, err = s.compileJSON(object, s.members.columns[jsonMember{wholeValue, bareName}])
+		s.anyObject, err = s.compileJSON(object, s.members.Columns[JSONMember{wholeValue, BareName}])
 	}
 	return s.anyObject, err
 }
@@ -197,9 +199,9 @@ func (s *Shredder) compileJSON(p *Field, whole []*Field) (*field, error) {
 func (s *Shredder) addEchoes(f *field) (err error) {
 	filled := f.filled()
 	for _, child := range f.children {
-		columns := s.members.columns[jsonMember{structID(&f.Field), child.Name}]
+		columns := s.members.Columns[JSONMember{StructID(&f.Field), child.Name}]
 		if child.Decimals != 0 { // the number would be another time in a column of another unit
-			columns = slices.DeleteFunc(slices.Clone(columns), func(c *Field) bool { return !agree(c.Decimals, child.Decimals) })
+			columns = slices.DeleteFunc(slices.Clone(columns), func(c *Field) bool { return !Agree(c.Decimals, child.Decimals) })
 		}
 		if child.echoes, err = s.echoesIn(f, columns, filled); err != nil {
 			return err
@@ -253,7 +255,7 @@ func (s *Shredder) echo(f *field, rep uint8) {
 		s.isReshaped = wasReshaped || f.isReshapedAs(echo)
 		read := s.walkUnseen(echo, rep)
 		s.isReshaped = wasReshaped
-		holdsAll := echo.vector != nil && (echo.Kind != column.Double || read <= exactDigits)
+		holdsAll := echo.vector != nil && (echo.Kind != column.Double || read <= ExactDigits)
 		// A shape must take every value of its row.
 		for i := range echo.leaves {
 			leaf := &echo.leaves[i]

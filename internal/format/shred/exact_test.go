@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"bytes"
@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/twmb/avro"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // damage makes small changes of the kinds that leave a value readable, but spelled
@@ -39,13 +41,13 @@ func damage(random *rand.Rand, value []byte) []byte {
 
 // table.shred renders each shape and compares, which a Shredder does not.
 func TestDamagedValuesGetOnlyExactShapes(t *testing.T) {
-	t.Run("without extra", func(t *testing.T) { shredDamagedValues(t, Layout{}) })
-	t.Run("with extra", func(t *testing.T) { shredDamagedValues(t, Layout{Extra: true}) })
+	t.Run("without extra", func(t *testing.T) { shredDamagedValues(t, shred.Layout{}) })
+	t.Run("with extra", func(t *testing.T) { shredDamagedValues(t, shred.Layout{Extra: true}) })
 }
 
-func shredDamagedValues(t *testing.T, layout Layout) {
-	avroSchema := schemaFile(t, 2, Avro, "all.avsc")
-	tb := evolvedTable(t, layout, schemaFile(t, 1, JSON, "all.json"), avroSchema, schemaFile(t, 3, Protobuf, "all.proto"))
+func shredDamagedValues(t *testing.T, layout shred.Layout) {
+	avroSchema := schemaFile(t, 2, shred.Avro, "all.avsc")
+	tb := evolvedTable(t, layout, schemaFile(t, 1, shred.JSON, "all.json"), avroSchema, schemaFile(t, 3, shred.Protobuf, "all.proto"))
 	bodies := map[string][][]byte{}
 	add := func(frame, body []byte) { bodies[string(frame)] = append(bodies[string(frame)], body) }
 	for _, e := range slices.Concat(jsonExamples, jsonExtraExamples) {
@@ -85,11 +87,10 @@ func shredDamagedValues(t *testing.T, layout Layout) {
 }
 
 func TestAuditCatchesAWrongShapeInEveryRow(t *testing.T) {
-	tb := newTable(t, schemaFile(t, 1, JSON, "all.json"))
+	tb := newTable(t, schemaFile(t, 1, shred.JSON, "all.json"))
 	value := []byte(`{"id":1}`)
 	tb.shredder.Shred(value)
-	id := tb.shredder.plain.byName["id"]
-	tb.shredder.renderer.byID[id.node.ID].prefixes[prefixName] = []byte(`"other":`)
+	tb.shredder.Misname("id", "other")
 	for range 100 {
 		if tb.shredder.Shred(value).Shape != nil {
 			t.Fatal("a wrong shape was given")

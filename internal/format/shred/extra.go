@@ -110,7 +110,7 @@ func (s *Shredder) placeOf(f *field) int32 {
 		}
 		return 0
 	}
-	if f.parent.Wire == wireOptional { // its one branch adds no level
+	if f.parent.Wire == WireOptional { // its one branch adds no level
 		return s.placeOf(f.parent)
 	}
 	want := place{field: f, parent: s.placeOf(f.parent)}
@@ -193,7 +193,7 @@ func (s *Shredder) leftoverValue(f *field, rep uint8) {
 	if isRoot := f.node.Parent == nil; !isRoot && !malformed {
 		s.noteMismatch(f, s.in[start:s.at])
 	}
-	if s.extra.column == nil && f.borrowed && !malformed {
+	if s.extra.column == nil && f.Borrowed && !malformed {
 		// The value breaks no rule of its schema, but only _kafka_value can show this part.
 		f.addNull(rep)
 		s.inexact = true
@@ -297,7 +297,7 @@ func (s *Shredder) appendPlace(dst []byte, i int32) []byte {
 	if p.leftover {
 		return s.appendLeftover(dst, p)
 	}
-	list := p.field == nil || p.field.value().Kind == column.List
+	list := p.field == nil || p.field.Value().Kind == column.List
 	opener, closer := byte('{'), byte('}')
 	if list {
 		opener, closer = '[', ']'

@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"bytes"
@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/dynamicpb"
 	"pgregory.net/rapid"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 const extra = "_kafka_extra"
@@ -27,11 +29,11 @@ var jsonExtraExamples = []example{
 	{"half a surrogate pair", `{"x":"\\ud83d\ud83d\ude00\ud83d!"}`, "raw", row{extra: `{"x":"\\ud83d\ud83d\ude00\ufffd!"}`}},
 
 	{"beside a breach of the schema", `{"ok":null,"x":1}`, "ok: must not be null", row{extra: `{"x":1}`}},
-	{"only what is JSON", "{\"x\":\"\\q\",\"y\":1,\"id\":[\"\xff\"],\"\xff\":1}", notJSON, row{extra: `{"y":1}`}},
+	{"only what is JSON", "{\"x\":\"\\q\",\"y\":1,\"id\":[\"\xff\"],\"\xff\":1}", shred.NotJSON, row{extra: `{"y":1}`}},
 	{"a repeated map key", `{"scores":{"a":"x","a":"y"}}`, "scores: a key is repeated", row{extra: `{"scores":{"a":"x"}}`}},
 	{"cut short", `{"x":1,"id":"a"`, "id: not a 64-bit integer", row{extra: nil}},
 	{"not an object", `[1]`, "not an object", row{extra: nil}},
-	{"endless leftovers", `{"grid":[0` + strings.Repeat(",0", maxRowEntries/placeEntries) + `]}`, "too many entries", row{extra: nil}},
+	{"endless leftovers", `{"grid":[0` + strings.Repeat(",0", shred.MaxRowEntries/shred.PlaceEntries) + `]}`, "too many entries", row{extra: nil}},
 }
 
 var protobufExtraExamples = []example{
@@ -51,11 +53,11 @@ var protobufExtraExamples = []example{
 }
 
 func TestExtraHoldsWhatColumnsDoNot(t *testing.T) {
-	tb := evolvedTable(t, Layout{Extra: true}, schemaFile(t, 1, JSON, "all.json"))
+	tb := evolvedTable(t, shred.Layout{Extra: true}, schemaFile(t, 1, shred.JSON, "all.json"))
 	for _, e := range jsonExtraExamples {
 		e.run(t, tb)
 	}
-	tb = evolvedTable(t, Layout{Extra: true}, schemaFile(t, 1, Protobuf, "all.proto"))
+	tb = evolvedTable(t, shred.Layout{Extra: true}, schemaFile(t, 1, shred.Protobuf, "all.proto"))
 	for _, e := range protobufExtraExamples {
 		e.value = string(frame(1, 0)) + e.value
 		e.run(t, tb)
@@ -63,7 +65,7 @@ func TestExtraHoldsWhatColumnsDoNot(t *testing.T) {
 }
 
 func TestLeftoversAreStoredOnceAndLeaveShapesAlike(t *testing.T) {
-	tb := evolvedTable(t, Layout{Extra: true}, schemaFile(t, 1, JSON, "all.json"))
+	tb := evolvedTable(t, shred.Layout{Extra: true}, schemaFile(t, 1, shred.JSON, "all.json"))
 	first, _ := tb.shred(t, []byte(`{"x":"seven","note":"short"}`))
 	shape := bytes.Clone(first.Shape)
 	second, _ := tb.shred(t, []byte(`{"y":[7,8],"remark":"a good deal longer"}`))
@@ -74,7 +76,7 @@ func TestLeftoversAreStoredOnceAndLeaveShapesAlike(t *testing.T) {
 
 // An older schema that knows little leaves most of a message over.
 func TestProtobufOfANewerSchemaIsTyped(t *testing.T) {
-	tb := evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Type: Protobuf, Text: `syntax = "proto3";
+	tb := evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Type: shred.Protobuf, Text: `syntax = "proto3";
 		message All { int64 id = 1; Place place = 10; repeated Place stops = 11; map<int32, Place> places = 14; }
 		message Place { double lat = 1; }`})
 	d := allMessage(t)
@@ -91,7 +93,7 @@ func TestProtobufOfANewerSchemaIsTyped(t *testing.T) {
 }
 
 func FuzzExtra(f *testing.F) {
-	tb := evolvedTable(f, Layout{Extra: true}, schemaFile(f, 1, JSON, "all.json"), schemaFile(f, 2, Protobuf, "all.proto"))
+	tb := evolvedTable(f, shred.Layout{Extra: true}, schemaFile(f, 1, shred.JSON, "all.json"), schemaFile(f, 2, shred.Protobuf, "all.proto"))
 	for _, e := range jsonExtraExamples {
 		f.Add([]byte(e.value[:min(len(e.value), 500)]))
 	}

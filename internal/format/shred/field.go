@@ -71,11 +71,11 @@ const (
 func (f *field) findUsual() usual {
 	switch {
 	case f.shortID == 0 || f.Oneof != 0:
-	case f.Wire == wireBytes && f.Kind == column.String:
+	case f.Wire == WireBytes && f.Kind == column.String:
 		return usualText
-	case f.Wire == wireVarint && (f.Kind == column.Int || f.Kind == column.Long):
+	case f.Wire == WireVarint && (f.Kind == column.Int || f.Kind == column.Long):
 		return usualVarint
-	case f.Wire != wireNatural:
+	case f.Wire != WireNatural:
 	case f.Kind == column.String:
 		return usualString
 	case f.Kind == column.Long:
@@ -90,7 +90,7 @@ const lowFieldNumbers = 64
 
 // compile also checks what the walks rely on, because a Layout is read from storage.
 func (s *Shredder) compile(p *Field, node *column.Node, path string) (*field, error) {
-	if p == nil || node == nil || !p.value().matches(node) {
+	if p == nil || node == nil || !p.Value().matches(node) {
 		return nil, fmt.Errorf("the plan for field %q does not match its column", path)
 	}
 	f := &field{
@@ -107,10 +107,10 @@ func (s *Shredder) compile(p *Field, node *column.Node, path string) (*field, er
 	if !node.Nested() {
 		f.vector = &f.leaves[0]
 	}
-	if p.Wire == wireClock && uint(p.Decimals) > nanoDecimals {
+	if p.Wire == WireClock && uint(p.Decimals) > nanoDecimals {
 		return nil, fmt.Errorf("field %q has no unit of time", path)
 	}
-	if p.Wire == wireEnum {
+	if p.Wire == WireEnum {
 		if uint(p.Enum) >= uint(len(s.renderer.enums)) {
 			return nil, fmt.Errorf("field %q has no enum", path)
 		}
@@ -150,14 +150,14 @@ func (s *Shredder) compileChild(parent *field, p *Field) (*field, error) {
 	switch {
 	case p == nil:
 		return s.compile(p, nil, parent.path)
-	case p.Wire == wireNull && (parent.Wire == wireOptional || parent.Wire == wireUnion):
+	case p.Wire == WireNull && (parent.Wire == WireOptional || parent.Wire == WireUnion):
 		return &field{Field: *p, node: parent.node, leaves: parent.leaves, inexact: &s.inexact}, nil
-	case p.Wire == wireSpare:
+	case p.Wire == WireSpare:
 		if s.extra.column == nil || parent.Kind != column.Struct || !checkSpare(p.Spare, len(s.records)) {
 			return nil, fmt.Errorf("the plan for the spare field %q is malformed", p.Name)
 		}
 		return &field{Field: *p, node: parent.node, inexact: &s.inexact, spares: 1, key: appendEscaped(nil, []byte(p.Name), 0)}, nil
-	case parent.Wire == wireOptional:
+	case parent.Wire == WireOptional:
 		return s.compile(p, parent.node, parent.path)
 	}
 	node, path := s.tree.Node(p.Column), p.Name

@@ -17,10 +17,16 @@ import (
 // not on the input: a shape only skips what they add, so they cannot change an event.
 // Relate decides on them.
 
+const (
+	// A default is added to every row, so it must be small beside a page of them.
+	SmallDefaultBytes     = 4 << 10
+	entriesPerDefaultByte = 4
+)
+
 // A Fill gives a column, in the rows of some plans that lack it, what another has or a default.
 type Fill struct {
 	Column int   `json:"column"`
-	Plans  []int `json:"plans"` // indexes into the Layout's; a default may have inferredPlan, for all JSON
+	Plans  []int `json:"plans"` // indexes into the Layout's; a default may have InferredPlan, for all JSON
 
 	// From is the column to copy. Of a struct, a list or a map it gives only the
 	// instances and the keys: the columns under those have Fills of their own. A
@@ -39,7 +45,7 @@ type Fill struct {
 	Lowers bool `json:"lowers,omitempty"`
 
 	// Wraps has the definition level of each value on the way to From that is a branch of a union on the way to
-	// Column, and so is one level deeper there. A zero only marks a Fill as one within such a branch: see unions.go.
+	// Column, and so is one level deeper there. A zero only marks a Fill as one within such a branch: see evolve/unions.go.
 	Wraps []int `json:"wraps,omitempty"`
 	// Unset is the JSON of a value of From that stands for an absent field, and leaves Column null. It is the zero
 	// of a Protobuf field that had no presence, and has gained it: no encoder wrote that zero.
@@ -57,17 +63,18 @@ type Fill struct {
 	Text string `json:"text,omitempty"`
 }
 
-// origins has, for each column that one plan's rows have, the id of the column whose instances it shares.
-type origins map[int]int
+// Origins has, for each column that one plan's rows have, the id of the column whose instances it shares.
+type Origins map[int]int
 
-func originsOf(root *Field) origins {
-	o := origins{0: 0}
+// OriginsOf returns those of a plan without its Fills.
+func OriginsOf(root *Field) Origins {
+	o := Origins{0: 0}
 	o.addOwn(root)
 	return o
 }
 
 // addOwn adds f and all under it.
-func (o origins) addOwn(f *Field) {
+func (o Origins) addOwn(f *Field) {
 	o[f.Column] = f.Column
 	for _, child := range f.Fields {
 		o.addOwn(child)
@@ -75,7 +82,7 @@ func (o origins) addOwn(f *Field) {
 }
 
 // lacks reports whether the rows have nothing in n yet, and its parent has an instance for each of parent's.
-func (o origins) lacks(n, parent *column.Node) bool {
+func (o Origins) lacks(n, parent *column.Node) bool {
 	_, filled := o[n.ID]
 	ours, hasOurs := o[n.Parent.ID]
 	theirs, hasTheirs := o[parent.ID]
@@ -83,12 +90,12 @@ func (o origins) lacks(n, parent *column.Node) bool {
 }
 
 // admitCopy adds to, and reports true, if it can take its cells from a column that the rows have.
-func (o origins) admitCopy(to, from *column.Node) bool {
-	return converts(to.Column, from.Column) && o.admitCast(to, from)
+func (o Origins) admitCopy(to, from *column.Node) bool {
+	return Converts(to.Column, from.Column) && o.AdmitCast(to, from)
 }
 
-// admitCast is admitCopy for columns of any types.
-func (o origins) admitCast(to, from *column.Node) bool {
+// AdmitCast is admitCopy for columns of any types.
+func (o Origins) AdmitCast(to, from *column.Node) bool {
 	origin, filled := o[from.ID]
 	if !filled || !o.lacks(to, from.Parent) || to.Def != from.Def {
 		return false
@@ -97,8 +104,8 @@ func (o origins) admitCast(to, from *column.Node) bool {
 	return true
 }
 
-// admitDefault is the same for the default of a field, in a record that has the instances of parent.
-func (o origins) admitDefault(to, parent *column.Node, declared *Field) bool {
+// AdmitDefault is the same for the default of a field, in a record that has the instances of parent.
+func (o Origins) AdmitDefault(to, parent *column.Node, declared *Field) bool {
 	if !o.lacks(to, parent) || to.Parent.Kind != column.Struct {
 		return false
 	}
@@ -106,42 +113,45 @@ func (o origins) admitDefault(to, parent *column.Node, declared *Field) bool {
 	return true
 }
 
-// converts reports whether values of one type can be told in another. Some, like 5.5 in an integer, may still not fit.
-func converts(to, from *column.Column) bool {
+// Converts reports whether values of one type can be told in another. Some, like 5.5 in an integer, may still not fit.
+func Converts(to, from *column.Column) bool {
 	isText := func(k column.Kind) bool { return k == column.String || k == column.Binary }
 	isRecord := func(k column.Kind) bool { return k == column.Struct || k == column.Boolean }
 	switch {
 	case to.Kind == column.Decimal || from.Kind == column.Decimal:
 		return convertsDecimal(to, from)
 	case to.Kind != from.Kind:
-		return isNumber(to.Kind) && isNumber(from.Kind) || isText(to.Kind) && isText(from.Kind) || isRecord(to.Kind) && isRecord(from.Kind)
+		return IsNumber(to.Kind) && IsNumber(from.Kind) || isText(to.Kind) && isText(from.Kind) || isRecord(to.Kind) && isRecord(from.Kind)
 	case to.Kind == column.List:
-		return converts(&to.Children[0], &from.Children[0])
+		return Converts(&to.Children[0], &from.Children[0])
 	case to.Kind == column.Map:
-		return to.Children[0].Type() == from.Children[0].Type() && converts(&to.Children[1], &from.Children[1])
+		return to.Children[0].Type() == from.Children[0].Type() && Converts(&to.Children[1], &from.Children[1])
 	}
 	return to.Type() == from.Type()
 }
 
-// narrows reports whether one of two types that convert lacks some numbers of the other.
-func narrows(to, from *column.Column) bool {
+// Narrows reports whether one of two types that convert lacks some numbers of the other.
+func Narrows(to, from *column.Column) bool {
 	switch {
 	case to.Kind == column.List || to.Kind == column.Map:
 		values := len(to.Children) - 1
-		return narrows(&to.Children[values], &from.Children[values])
+		return Narrows(&to.Children[values], &from.Children[values])
 	case to.Kind == column.Decimal || from.Kind == column.Decimal:
 		return narrowsDecimal(to, from)
-	case isFloating(from.Kind):
+	case IsFloating(from.Kind):
 		return to.Kind != from.Kind && to.Kind != column.Double
 	}
 	return to.Kind == column.Int && from.Kind == column.Long
 }
 
-func isNumber(k column.Kind) bool { return isInteger(k) || isFloating(k) }
+// IsNumber leaves out decimals.
+func IsNumber(k column.Kind) bool { return IsInteger(k) || IsFloating(k) }
 
-func isInteger(k column.Kind) bool { return k == column.Int || k == column.Long }
+// IsInteger is for int and long.
+func IsInteger(k column.Kind) bool { return k == column.Int || k == column.Long }
 
-func isFloating(k column.Kind) bool { return k == column.Float || k == column.Double }
+// IsFloating is for float and double.
+func IsFloating(k column.Kind) bool { return k == column.Float || k == column.Double }
 
 // convertNumber takes and gives a number as a Vector holds it. An integer is rounded to
 // a float or a double, as Avro's readers do. Any other change must be exact.
@@ -157,7 +167,7 @@ func convertNumber(n int64, to, from column.Kind) (_ int64, fits bool) {
 		return bits(float64(float32(n))), true
 	case to == column.Double:
 		return bits(float64(n)), true
-	case isFloating(from):
+	case IsFloating(from):
 		if f != math.Trunc(f) || f < math.MinInt64 || f >= math.MaxInt64 {
 			return 0, false
 		}
@@ -181,7 +191,7 @@ type fill struct {
 	declared *field   // for a default
 	source   *field   // for a Cast
 	records  []*Field // of its plan
-	doubted  bool     // see doubtedUnits
+	doubted  bool     // see DoubtedUnits
 }
 
 // A completion is all the fills of one plan.
@@ -194,19 +204,19 @@ type completion struct {
 // that does not suit its plan, as when that has borrowed a field for the same column.
 func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	completions := make([]completion, len(l.Plans))
-	known := make([]origins, len(l.Plans))
-	doubted := l.doubtedUnits()
+	known := make([]Origins, len(l.Plans))
+	doubted := l.DoubtedUnits()
 	lifts := map[int][]*fill{} // by plan; they come last, since any other may complete their branch
 	for i := range l.Fills {
-		f := &fill{Fill: &l.Fills[i], to: typedNode(s.tree, l.Fills[i].Column), from: typedNode(s.tree, l.Fills[i].From)}
-		f.branch = typedNode(s.tree, f.Branch)
+		f := &fill{Fill: &l.Fills[i], to: TypedNode(s.tree, l.Fills[i].Column), from: TypedNode(s.tree, l.Fills[i].From)}
+		f.branch = TypedNode(s.tree, f.Branch)
 		s.compileDefault(f, l, roots)
 		for _, p := range f.Plans {
 			if f.to == nil || uint(p) >= uint(len(l.Plans)) {
 				continue
 			}
 			if known[p] == nil {
-				known[p] = originsOf(l.Plans[p].Root)
+				known[p] = OriginsOf(l.Plans[p].Root)
 			}
 			switch {
 			case f.branch != nil || f.Wraps != nil:
@@ -221,14 +231,14 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 				cast := *f
 				cast.doubted = f.Factor != 0 && doubted[f.Column]
 				cast.source = findIn(f.from, roots[p:p+1], roots)
-				if cast.source != nil && f.castsSoundly() && known[p].admitCast(f.to, f.from) {
+				if cast.source != nil && f.castsSoundly() && known[p].AdmitCast(f.to, f.from) {
 					completions[p].add(&cast)
 					f.watchSource(roots[p])
 				}
 			case f.from != nil && known[p].admitCopy(f.to, f.from):
 				completions[p].add(f)
 				f.watchSource(roots[p])
-			case f.From == 0 && f.declared != nil && known[p].admitDefault(f.to, f.to.Parent, &f.declared.Field):
+			case f.From == 0 && f.declared != nil && known[p].AdmitDefault(f.to, f.to.Parent, &f.declared.Field):
 				completions[p].add(f)
 			}
 		}
@@ -248,7 +258,7 @@ func (s *Shredder) compileDefault(f *fill, l Layout, roots []*field) {
 	switch {
 	case f.to == nil || f.From != 0 && !f.OrDefault:
 	case f.Text != "":
-		f.declared, _ = s.compile(jsonFieldFor(f.to), f.to, f.to.Name)
+		f.declared, _ = s.compile(JSONFieldFor(f.to), f.to, f.to.Name)
 	case uint(f.DefaultOf) < uint(len(roots)) && l.Plans[f.DefaultOf].Type != JSON:
 		f.declared = s.compileDeclared(f, roots[f.DefaultOf])
 		f.records = l.Plans[f.DefaultOf].Records
@@ -260,7 +270,7 @@ func (s *Shredder) compileDeclared(f *fill, root *field) *field {
 	if f.DeclaredIn == 0 {
 		return root.find(f.to)
 	}
-	own := typedNode(s.tree, f.DeclaredIn)
+	own := TypedNode(s.tree, f.DeclaredIn)
 	if own == nil {
 		return nil
 	}
@@ -268,13 +278,13 @@ func (s *Shredder) compileDeclared(f *fill, root *field) *field {
 	if declared == nil {
 		return nil
 	}
-	moved := declared.movedTo(own, f.to)
+	moved := declared.MovedTo(own, f.to)
 	compiled, _ := s.compile(moved, f.to, declared.path) // a Fill that does not suit its plan is left out
 	return compiled
 }
 
-// movedTo returns a copy of f, which fills from, that fills to. It returns nil unless to is of the same type or a wider one, with no struct in it.
-func (f *Field) movedTo(from, to *column.Node) *Field {
+// MovedTo returns a copy of f, which fills from, that fills to. It returns nil unless to is of the same type or a wider one, with no struct in it.
+func (f *Field) MovedTo(from, to *column.Node) *Field {
 	ids := map[int]int{}
 	if !pairColumns(ids, from.Column, to.Column) {
 		return nil
@@ -312,7 +322,8 @@ func (c *completion) add(f *fill) {
 	}
 }
 
-func typedNode(tree *column.Tree, id int) *column.Node {
+// TypedNode returns nil for one of Tarn's own columns, or an unknown id.
+func TypedNode(tree *column.Tree, id int) *column.Node {
 	if id < column.FirstTypedID {
 		return nil
 	}
@@ -332,7 +343,7 @@ func findIn(n *column.Node, roots ...[]*field) *field {
 // find returns the outermost field under f that fills n, or nil.
 func (f *field) find(n *column.Node) *field {
 	for _, child := range f.children {
-		if child.Wire == wireSpare || child.node.Lo > n.Lo || child.node.Hi < n.Hi {
+		if child.Wire == WireSpare || child.node.Lo > n.Lo || child.node.Hi < n.Hi {
 			continue
 		}
 		if child.node == n {
@@ -559,7 +570,7 @@ func (s *Shredder) walkDefault(f *fill, rep uint8) int {
 
 	s.in, s.at, s.shaped = f.Default, 0, 0
 	s.extra, s.records = extras{}, f.records
-	s.entries, s.maxEntries = 0, entriesPerDefaultByte*max(len(f.Default), smallDefaultBytes)
+	s.entries, s.maxEntries = 0, entriesPerDefaultByte*max(len(f.Default), SmallDefaultBytes)
 	switch {
 	case f.Text != "":
 		s.in = []byte(f.Text + " ") // a number that ends the input would pass for one that is cut short
@@ -575,6 +586,15 @@ func (s *Shredder) walkDefault(f *fill, rep uint8) int {
 	s.inexact, s.extra, s.records, s.entries, s.maxEntries = inexact, extra, records, entries, maxEntries
 	s.broken, s.overBound = false, false
 	return cost
+}
+
+// IsSound reports whether a Shredder would take a Fill that copies between two of a tree's columns.
+func (f *Fill) IsSound(tree *column.Tree) bool {
+	checked := fill{Fill: f, to: tree.Node(f.Column), from: tree.Node(f.From), branch: TypedNode(tree, f.Branch), source: new(field)}
+	if f.Branch != 0 || f.Wraps != nil {
+		return checked.shiftsSoundly()
+	}
+	return !f.Cast || checked.castsSoundly()
 }
 
 // shiftsSoundly checks what a Fill with a Branch or with Wraps relies on, because a Layout is read from storage.
@@ -605,7 +625,7 @@ func (f *fill) shiftsSoundly() bool {
 		wraps += min(wrapped, 1)
 	}
 	isUnion := f.Wraps != nil && f.to.Kind == column.Struct // it takes only the instances
-	suits := f.Cast && f.source != nil && f.castsSoundly() || !f.Cast && (isUnion || converts(f.to.Column, f.from.Column))
+	suits := f.Cast && f.source != nil && f.castsSoundly() || !f.Cast && (isUnion || Converts(f.to.Column, f.from.Column))
 	return suits && f.to.Rep == f.from.Rep && int(f.to.Def) == int(f.from.Def)+branchLevels+wraps
 }
 

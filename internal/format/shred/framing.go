@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"slices"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
@@ -20,22 +18,6 @@ const lowestTag = 1 << 3
 
 // mayLackIndex reports whether what follows a schema's name could be a message without an index before it.
 func mayLackIndex(rest []byte) bool { return len(rest) == 0 || rest[0] >= lowestTag }
-
-// isSole reports whether m is the first message of its file, and all the others at the top level are its parts.
-func isSole(m indexedMessage) bool {
-	if !slices.Equal(m.index, []int{0}) {
-		return false
-	}
-	parts := map[protoreflect.FullName]bool{m.FullName(): true}
-	addParts(parts, m.MessageDescriptor)
-	all := m.ParentFile().Messages()
-	for i := range all.Len() {
-		if !parts[all.Get(i).FullName()] {
-			return false
-		}
-	}
-	return true
-}
 
 // findMessagePlan passes the value's message index, if it has one, and returns the plan of its message or nil.
 func (s *Shredder) findMessagePlan() *plan {

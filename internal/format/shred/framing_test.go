@@ -1,18 +1,21 @@
-package shred
+package shred_test
 
 import (
 	"slices"
 	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/evolve"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // unframedTable has some versions of a subject, the last of which is for the values without an id.
-func unframedTable(t failer, old Layout, versions ...Schema) *table {
-	old.Unframed = []ValueSchema{{ID: versions[len(versions)-1].ID}}
+func unframedTable(t failer, old shred.Layout, versions ...shred.Schema) *table {
+	old.Unframed = []shred.ValueSchema{{ID: versions[len(versions)-1].ID}}
 	return evolvedTable(t, old, versions...)
 }
 
-func protobufFile(id int, messages string) Schema {
-	return Schema{ID: id, Type: Protobuf, Text: `syntax = "proto3";` + messages}
+func protobufFile(id int, messages string) shred.Schema {
+	return shred.Schema{ID: id, Type: shred.Protobuf, Text: `syntax = "proto3";` + messages}
 }
 
 const (
@@ -23,7 +26,7 @@ const (
 )
 
 func TestAProtobufValueWithoutAnIndexIsItsFilesOnlyMessage(t *testing.T) {
-	tb := evolvedTable(t, Layout{Extra: true}, protobufFile(1, orderMessage))
+	tb := evolvedTable(t, shred.Layout{Extra: true}, protobufFile(1, orderMessage))
 	for _, e := range []example{
 		{"no index", orderBytes, "typed", row{"id": "abc", "qty": int64(3)}},
 		{"an index", "\x00" + orderBytes, "typed", row{"id": "abc", "qty": int64(3)}},
@@ -35,21 +38,21 @@ func TestAProtobufValueWithoutAnIndexIsItsFilesOnlyMessage(t *testing.T) {
 		e.run(t, tb)
 	}
 
-	either := evolvedTable(t, Layout{Extra: true}, protobufFile(1, orderMessage+`message Refund { string reason = 1; }`))
+	either := evolvedTable(t, shred.Layout{Extra: true}, protobufFile(1, orderMessage+`message Refund { string reason = 1; }`))
 	example{"one of two", string(frame(1)) + orderBytes, noMessage, row{"id": nil, "reason": nil}}.run(t, either)
 }
 
 func TestAValueWithoutAnIndexGivesAWaitingMessageItsColumns(t *testing.T) {
 	file := protobufFile(1, `message Order { string id = 1; int32 qty = 2; repeated Item items = 3; } message Item { string sku = 1; }`)
 	file.NoGuesses = true
-	waiting, err := Evolve(Layout{Extra: true}, []Schema{file})
+	waiting, err := evolve.Evolve(shred.Layout{Extra: true}, []shred.Schema{file})
 	check(t, err)
 	value := string(frame(1)) + orderBytes
-	survey, tb := new(Survey), evolvedTable(t, waiting)
+	survey, tb := new(shred.Survey), evolvedTable(t, waiting)
 	tb.shredder.Survey(survey)
 	example{"at first", value, noMessage, nil}.run(t, tb)
 
-	named, fits := survey.Schemas()[0].Try(file)
+	named, fits := evolve.Try(survey.Schemas()[0], file)
 	if !fits || !survey.Schemas()[0].NamesNewMessage(waiting, file) {
 		t.Fatalf("the value names no new message (fits: %t)", fits)
 	}
@@ -58,7 +61,7 @@ func TestAValueWithoutAnIndexGivesAWaitingMessageItsColumns(t *testing.T) {
 
 func TestAValueWithoutASchemaIDFollowsOnlyTheSchemaThatIsNamedForIt(t *testing.T) {
 	const fields = `{"type":"record","name":"R","fields":[{"name":"id","type":"long"},{"name":"city","type":"string"}`
-	avro := unframedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: fields + `]}`}, Schema{ID: 2, Text: fields + `,{"name":"tip","type":"int"}]}`})
+	avro := unframedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Text: fields + `]}`}, shred.Schema{ID: 2, Text: fields + `,{"name":"tip","type":"int"}]}`})
 	for _, e := range []example{
 		{"the newest", "\x0e\x08Oslo\x04", "typed", row{"id": int64(7), "city": "Oslo", "tip": int64(2)}},
 		{"an older one", "\x0e\x08Oslo", noID, row{"id": nil, "city": nil, "tip": nil}},
@@ -72,7 +75,7 @@ func TestAValueWithoutASchemaIDFollowsOnlyTheSchemaThatIsNamedForIt(t *testing.T
 		e.run(t, avro)
 	}
 
-	protobuf := unframedTable(t, Layout{Extra: true}, protobufFile(1, orderMessage))
+	protobuf := unframedTable(t, shred.Layout{Extra: true}, protobufFile(1, orderMessage))
 	for _, e := range []example{
 		{"a message", orderBytes, "typed", row{"id": "abc", "qty": int64(3)}},
 		{"with an unknown field", orderBytes + "\x18\x01", "typed", row{"id": "abc", extra: `{"3":[1]}`}},
@@ -82,13 +85,13 @@ func TestAValueWithoutASchemaIDFollowsOnlyTheSchemaThatIsNamedForIt(t *testing.T
 		e.run(t, protobuf)
 	}
 
-	bytes := unframedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: `"bytes"`})
+	bytes := unframedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Text: `"bytes"`})
 	example{"any bytes", "hello", "typed", row{"value": "hello"}}.run(t, bytes)
 	example{"behind a frame", string(frame(1)) + "hello", "typed", row{"value": "hello"}}.run(t, bytes)
 }
 
 func TestPlainJSONKeepsItsWayBesideValuesWithoutASchemaID(t *testing.T) {
-	old, err := Evolve(Layout{Extra: true}, []Schema{{ID: 1, Type: JSON, Text: `{"properties":{"id":{"type":"string"}}}`}})
+	old, err := evolve.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"properties":{"id":{"type":"string"}}}`}})
 	check(t, err)
 	tb := unframedTable(t, old, protobufFile(2, orderMessage))
 	example{"JSON", `{"id":"a"}`, "typed", row{"id": "a", "qty": nil}}.run(t, tb)
@@ -98,7 +101,7 @@ func TestPlainJSONKeepsItsWayBesideValuesWithoutASchemaID(t *testing.T) {
 }
 
 func TestATombstoneDiffersFromAnEmptyObject(t *testing.T) {
-	for name, tb := range map[string]*table{"with columns": inferredFrom(t, `{"id":1}`), "before any": evolvedTable(t, Layout{Extra: true})} {
+	for name, tb := range map[string]*table{"with columns": inferredFrom(t, `{"id":1}`), "before any": evolvedTable(t, shred.Layout{Extra: true})} {
 		if result, _ := tb.shred(t, nil); string(result.Unfit) != "the value is null" {
 			t.Errorf("%s, a tombstone has the error %q", name, result.Unfit)
 		}
@@ -110,18 +113,18 @@ func TestATombstoneDiffersFromAnEmptyObject(t *testing.T) {
 
 func TestAFramedValueAmongInferredRowsHasAnError(t *testing.T) {
 	example{"with columns", string(frame(9, 2)), "unknown schema id 9", nil}.run(t, inferredFrom(t, `{"id":1}`))
-	example{"in a binary topic", string(frame(9, 2)), "raw", nil}.run(t, evolvedTable(t, Layout{Extra: true}))
+	example{"in a binary topic", string(frame(9, 2)), "raw", nil}.run(t, evolvedTable(t, shred.Layout{Extra: true}))
 }
 
 // Any nine bytes whose first is below 128 are such a record.
-var sensorReading = Schema{ID: 1, Text: `{"type":"record","name":"R","fields":[{"name":"sensor","type":"int"},{"name":"level","type":"double"}]}`}
+var sensorReading = shred.Schema{ID: 1, Text: `{"type":"record","name":"R","fields":[{"name":"sensor","type":"int"},{"name":"level","type":"double"}]}`}
 
 func TestAJSONObjectIsNotTakenForAvro(t *testing.T) {
-	example{"JSON", `{"a":123}`, noID, row{"sensor": nil}}.run(t, unframedTable(t, Layout{Extra: true}, sensorReading))
-	example{"a brace", "{\x00\x00\x00\x00\x00\x00\x16\x40", "typed", row{"sensor": int64(-62), "level": 5.5}}.run(t, unframedTable(t, Layout{Extra: true}, sensorReading))
-	example{"bytes", `{"a":123}`, "typed", row{"value": `{"a":123}`}}.run(t, unframedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: `"bytes"`}))
+	example{"JSON", `{"a":123}`, noID, row{"sensor": nil}}.run(t, unframedTable(t, shred.Layout{Extra: true}, sensorReading))
+	example{"a brace", "{\x00\x00\x00\x00\x00\x00\x16\x40", "typed", row{"sensor": int64(-62), "level": 5.5}}.run(t, unframedTable(t, shred.Layout{Extra: true}, sensorReading))
+	example{"bytes", `{"a":123}`, "typed", row{"value": `{"a":123}`}}.run(t, unframedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Text: `"bytes"`}))
 }
 
 func TestStrayBytesThatFitASchemaByAccidentHaveAnError(t *testing.T) {
-	example{"two words", "test test", noID, row{"sensor": nil, "level": nil}}.run(t, evolvedTable(t, Layout{Extra: true}, sensorReading))
+	example{"two words", "test test", noID, row{"sensor": nil, "level": nil}}.run(t, evolvedTable(t, shred.Layout{Extra: true}, sensorReading))
 }

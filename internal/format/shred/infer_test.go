@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"bytes"
@@ -13,12 +13,15 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
+	"github.com/tarnhq/tarn/internal/format/infer"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // surveyOf shreds one batch of values.
-func surveyOf(t failer, l Layout, values ...string) *Survey {
+func surveyOf(t failer, l shred.Layout, values ...string) *shred.Survey {
 	t.Helper()
-	tb, survey := evolvedTable(t, l), new(Survey)
+	tb, survey := evolvedTable(t, l), new(shred.Survey)
 	tb.shredder.Survey(survey)
 	for _, value := range values {
 		tb.shred(t, []byte(value))
@@ -27,11 +30,11 @@ func surveyOf(t failer, l Layout, values ...string) *Survey {
 }
 
 // inferred returns the layout after each of some batches was folded in turn.
-func inferred(t failer, batches ...[]string) Layout {
+func inferred(t failer, batches ...[]string) shred.Layout {
 	t.Helper()
-	l := Layout{Extra: true}
+	l := shred.Layout{Extra: true}
 	for _, values := range batches {
-		l = Infer(l, surveyOf(t, l, values...))
+		l = infer.Infer(l, surveyOf(t, l, values...))
 		check(t, checkNames(l.Typed, "", map[string]string{}))
 	}
 	return l
@@ -87,13 +90,13 @@ func TestInferredColumns(t *testing.T) {
 		"not objects":             {oneByOne(`[{"a":1}]`, `"a"`, `{"a":1`, "\x00\x00\x00\x00\x01{\"a\":1}", ``), ""},
 		"case":                    {oneByOne(`{"ID":null,"id":1,"Id":2}`, `{"ID":3}`), "id:long"},
 		"case, as Java has it":    {oneByOne(`{"İ":1,"i̇":1,"ΑΣ":1,"ας":1,"s":1,"ſ":1}`), "İ:double ΑΣ:double s:double"},
-		"a field late in a flood": {[][]string{append(many(3*maxSightings, func(i int) string { return `{"k` + word(i) + `":1}` }), `{"tip":1}`, `{"tip":2}`)}, "tip:double"},
+		"a field late in a flood": {[][]string{append(many(3*shred.MaxSightings, func(i int) string { return `{"k` + word(i) + `":1}` }), `{"tip":1}`, `{"tip":2}`)}, "tip:double"},
 		"dots":                    {oneByOne(`{"a.b":1,"a":{"b":2,"c":3},"l":[1],"l.element":1}`), "a.b:double a:struct<c:double> l:list<element:double>"},
 		"unusable names":          {oneByOne(`{"_KAFKA_key":1,"_file":1,"":1,"a\"":1,"a\n":1,"\ud800":1,"o":{"_file":1}}`), "o:struct<_file:double>"},
 		"names of engines":        {oneByOne(`{"$path":1,"$Partition":1,"$file_modified_time":1,"__filename":1,"__batch_index":1,"$os":{"$path":1}}`), "$os:struct<$path:double>"},
 		"blank names":             {oneByOne(`{" ":1,"o":{"  ":1,"a b":1}}`), "o:struct<a b:double>"},
 		"ids for keys":            {oneByOne(`{"m":{"user83921":1},"83921":1,"sha256":"x"}`), "m:map<key:string value:double> sha256:string"},
-		"years as fields":         {[][]string{many(steadyRows, func(int) string { return `{"1999":1}` })}, "1999:double"},
+		"years as fields":         {[][]string{many(shred.SteadyRows, func(int) string { return `{"1999":1}` })}, "1999:double"},
 		"keys that never repeat": {[][]string{many(100, func(i int) string { return fmt.Sprintf(`{"k%s":1,"m":{"%[1]s":"x"},"n":1}`, word(i)) })},
 			"m:map<key:string value:string> n:double"},
 	} {
@@ -118,7 +121,7 @@ func TestInferredRows(t *testing.T) {
 		{"a twin", `{"City":"x"}`, "typed", row{"city": nil, extra: `{"City":"x"}`}},
 		{"not an object", `[1]`, "raw", nil},
 		{"not JSON", "\xff", "raw", nil},
-		{"broken", `{"id":1,`, notJSON, row{"id": int64(1)}},
+		{"broken", `{"id":1,`, shred.NotJSON, row{"id": int64(1)}},
 	} {
 		e.run(t, tb)
 	}
@@ -137,24 +140,24 @@ func TestAWholeLayoutFillsNoColumn(t *testing.T) {
 }
 
 func TestASurveyOfAnOlderLayoutAddsOnlyWhatARivalDidNot(t *testing.T) {
-	survey := surveyOf(t, Layout{Extra: true}, `{"a":"x","o":{"p":1},"m":{"k":{"q":1}}}`)
+	survey := surveyOf(t, shred.Layout{Extra: true}, `{"a":"x","o":{"p":1},"m":{"k":{"q":1}}}`)
 	rival := inferred(t, oneByOne(`{"a":1,"o":{"r":1},"m":{"7":{"s":1}}}`)...)
 	stored, _ := json.Marshal(rival)
-	grown := Infer(rival, survey)
+	grown := infer.Infer(rival, survey)
 	if got, want := spell(grown.Typed), "a:double o:struct<r:double p:double> m:map<key:string value:struct<s:double q:double>>"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	if after, _ := json.Marshal(rival); !bytes.Equal(after, stored) {
 		t.Error("the rival's layout was changed")
 	}
-	if again := Infer(grown, survey); again.Version != grown.Version {
+	if again := infer.Infer(grown, survey); again.Version != grown.Version {
 		t.Error("the same survey grew the layout twice")
 	}
 }
 
 func TestASchemaGoesOnFillingInferredColumns(t *testing.T) {
 	l := inferred(t, oneByOne(`{"total":10,"tip":1,"at":"2027-01-05T00:00:00Z","meta":{"a":"x"},"code":1,"items":[{"n":1}]}`)...)
-	schema := Schema{ID: 1, Type: JSON, Text: `{"required":["total"],"properties":{"total":{"type":"integer"},"at":{"type":"string","format":"date-time"},
+	schema := shred.Schema{ID: 1, Type: shred.JSON, Text: `{"required":["total"],"properties":{"total":{"type":"integer"},"at":{"type":"string","format":"date-time"},
 		"meta":{"type":"object"},"code":{"type":"string"},"items":{"items":{"properties":{"sku":{"type":"string"}}}},"count":{"type":"integer"}}}`}
 	tb := evolvedTable(t, l, schema)
 	const value = `{"total":12.5,"tip":5,"at":"2027-01-05T00:00:00Z","meta":{"a":"y"},"code":"A","items":[{"n":2,"sku":"s"}],"count":3,"new":1}`
@@ -166,9 +169,9 @@ func TestASchemaGoesOnFillingInferredColumns(t *testing.T) {
 	example{"framed", string(frame(1)) + value, "typed", want}.run(t, tb)
 	example{"required", `{}`, "total: missing", nil}.run(t, tb)
 
-	evolved, err := Evolve(l, []Schema{schema})
+	evolved, err := evolve.Evolve(l, []shred.Schema{schema})
 	check(t, err)
-	if Infer(evolved, surveyOf(t, l, value)).Version != evolved.Version {
+	if infer.Infer(evolved, surveyOf(t, l, value)).Version != evolved.Version {
 		t.Error("columns were inferred beside a schema")
 	}
 }
@@ -186,7 +189,7 @@ func TestNoProducerCanBlowATableUp(t *testing.T) {
 	} {
 		l := inferred(t, append(batches, batches...)...)
 		stored, _ := json.Marshal(l)
-		if columns := column.LastID(l.Typed) - column.FirstTypedID + 1; columns > MaxInferredColumns || len(stored) > 600<<10 || l.Version > 2 {
+		if columns := column.LastID(l.Typed) - column.FirstTypedID + 1; columns > infer.MaxInferredColumns || len(stored) > 600<<10 || l.Version > 2 {
 			t.Errorf("%s: %d columns in %d bytes, after %d layouts", name, columns, len(stored), l.Version)
 		}
 		if result, _ := evolvedTable(t, l).shred(t, []byte(batches[0][0])); result.Shape == nil && len(l.Typed) > 0 {
@@ -202,7 +205,7 @@ func TestNoProducerCanBlowATableUp(t *testing.T) {
 	t.Run("a value's work is bounded by its bytes", func(t *testing.T) {
 		tb := evolvedTable(t, inferred(t, twice(`{"l":[`+object(0, 250, "1")+`]}`)))
 		value := []byte(`{"l":[{}` + strings.Repeat(",{}", 3000) + `]}`)
-		if result, _ := tb.shred(t, value); result.Unfit == nil || result.Entries > (inferredEntriesPerByte+1)*len(value) {
+		if result, _ := tb.shred(t, value); result.Unfit == nil || result.Entries > (shred.InferredEntriesPerByte+1)*len(value) {
 			t.Errorf("%d bytes gave %d entries", len(value), result.Entries)
 		}
 	})
@@ -291,7 +294,7 @@ func TestEveryValueIsOnceInAColumnOrInExtra(t *testing.T) {
 		for range rapid.IntRange(1, 4).Draw(t, "batches") {
 			values := many(rapid.IntRange(1, 4).Draw(t, "rows"), func(int) string { return drawJSON(t, 0) })
 			if rapid.Bool().Draw(t, "grow") {
-				l = Infer(l, surveyOf(t, l, values...))
+				l = infer.Infer(l, surveyOf(t, l, values...))
 				check(t, checkNames(l.Typed, "", map[string]string{}))
 			}
 			tb := evolvedTable(t, l)

@@ -15,7 +15,7 @@ var jsonExpectations = map[column.Kind]string{
 
 func (s *Shredder) jsonRoot(root *field) {
 	s.peek()
-	if s.begin = s.at; root.Wire == wireBare {
+	if s.begin = s.at; root.Wire == WireBare {
 		s.echo(root.children[0], 0)
 		s.jsonValue(root.children[0], 0)
 		s.endStruct(root, 0)
@@ -39,7 +39,7 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 		} else if f.node.Parent != nil {
 			s.emitJSON(opNull, f, start, s.at)
 		}
-	case f.Wire == wireText:
+	case f.Wire == WireText:
 		if s.skipValue(0); s.broken {
 			f.addNull(rep)
 		} else if s.addBytes(f, rep, s.asStrictJSON(s.in[start:s.at])) {
@@ -47,7 +47,7 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 		}
 	case c == '"' && f.Kind == column.String:
 		s.jsonString(f, rep)
-	case f.Wire == wireUnion:
+	case f.Wire == WireUnion:
 		if !s.jsonUnion(f, c, rep) {
 			s.leftoverValue(f, rep)
 		}

@@ -48,8 +48,8 @@ func (s *Shredder) compileJSONDefaults(l Layout, roots []*field) {
 
 // compileJSONDefault reports false for any other Fill, and for one that does not suit its column.
 func (s *Shredder) compileJSONDefault(l Layout, stored *Fill, roots []*field) (d jsonDefault, ok bool) {
-	to := typedNode(s.tree, stored.Column)
-	if to == nil || to.Parent.Kind != column.Struct || !slices.Contains(stored.Plans, inferredPlan) {
+	to := TypedNode(s.tree, stored.Column)
+	if to == nil || to.Parent.Kind != column.Struct || !slices.Contains(stored.Plans, InferredPlan) {
 		return d, false
 	}
 	d = jsonDefault{fill: &fill{Fill: stored, to: to}, name: to.Name}
@@ -65,7 +65,7 @@ func (f *field) attachDefaults(byParent map[int][]jsonDefault) {
 	for _, child := range f.children {
 		child.attachDefaults(byParent)
 	}
-	if f.Kind != column.Struct || f.Wire == wireBare || f.defaults != nil {
+	if f.Kind != column.Struct || f.Wire == WireBare || f.defaults != nil {
 		return
 	}
 	for _, d := range byParent[f.node.ID] {
@@ -82,7 +82,7 @@ func (f *field) attachDefaults(byParent map[int][]jsonDefault) {
 // noteUnknownMember keeps its default from a member that an object has, though in no column.
 func (f *field) noteUnknownMember(name []byte, instance uint64) {
 	for _, d := range f.defaults {
-		if sameInSQL(d.name, string(name)) {
+		if SameInSQL(d.name, string(name)) {
 			d.seen = instance
 		}
 	}

@@ -1,25 +1,28 @@
-package shred
+package shred_test
 
 import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/format/infer"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // oneJSONMember returns the table of objects whose member v has the given schema.
 func oneJSONMember(t failer, schema string) *table {
-	return evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Type: JSON, Text: `{"type":"object","properties":{"v":` + schema + `}}`})
+	return evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Type: shred.JSON, Text: `{"type":"object","properties":{"v":` + schema + `}}`})
 }
 
 // inferredFrom returns the table that some values without a schema make.
 func inferredFrom(t failer, values ...string) *table {
-	survey := new(Survey)
-	first := evolvedTable(t, Layout{Extra: true})
+	survey := new(shred.Survey)
+	first := evolvedTable(t, shred.Layout{Extra: true})
 	first.shredder.Survey(survey)
 	for _, value := range values {
 		first.shredder.Shred([]byte(value))
 	}
-	return evolvedTable(t, Infer(Layout{Extra: true}, survey))
+	return evolvedTable(t, infer.Infer(shred.Layout{Extra: true}, survey))
 }
 
 func TestAFractionThatADoubleRoundsIsExactInTheExtra(t *testing.T) {
@@ -41,12 +44,12 @@ func TestAFractionThatADoubleRoundsIsExactInTheExtra(t *testing.T) {
 }
 
 func TestJSONMayBeginWithAByteOrderMark(t *testing.T) {
-	const value = byteOrderMark + `{"v":20}`
+	const value = shred.ByteOrderMark + `{"v":20}`
 	inferred, described := inferredFrom(t, value), oneJSONMember(t, `{"type":"number"}`)
 	example{"inferred", value, "typed", row{"v": 20.0}}.run(t, inferred)
 	example{"plain", value, "typed", row{"v": 20.0}}.run(t, described)
 	example{"framed", string(frame(1)) + value, "typed", row{"v": 20.0}}.run(t, described)
-	example{"before no object", byteOrderMark + "text", "raw", row{"v": nil}}.run(t, inferred)
+	example{"before no object", shred.ByteOrderMark + "text", "raw", row{"v": nil}}.run(t, inferred)
 	example{"UTF-16", "\xff\xfe{\x00}\x00", "JSON must be UTF-8, and this value is UTF-16", nil}.run(t, inferred)
 }
 
@@ -86,7 +89,7 @@ func TestNaNAndInfinityAreDoubles(t *testing.T) {
 		{"NaN", `{"v": NaN}`, "typed", row{"v": "NaN", "_kafka_extra": nil}},
 		{"infinities", `{"run_id":Infinity,"all":[1,-Infinity]}`, "typed", row{"run_id": math.Inf(1), "all": []any{1.0, math.Inf(-1)}}},
 		{"without a column", `{"v":1,"new":{"NaN":[NaN,"a NaN",-Infinity]}}`, "raw", row{"v": 1.0, "_kafka_extra": `{"new":{"NaN":["NaN","a NaN","-Infinity"]}}`}},
-		{"another word", `{"v":NaNa}`, notJSON, nil},
+		{"another word", `{"v":NaNa}`, shred.NotJSON, nil},
 	} {
 		e.run(t, inferred)
 	}

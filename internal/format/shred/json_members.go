@@ -1,8 +1,6 @@
 package shred
 
-import (
-	"math"
-)
+import "math"
 
 // maxFollowers is how many members are remembered as coming after one.
 const maxFollowers = 4
@@ -179,7 +177,7 @@ func (s *Shredder) plainNumber(f *field, rep uint8) bool {
 			return false
 		}
 	}
-	if digits+decimals > exactDigits || in[end]|0x20 == 'e' || negative && mantissa == 0 {
+	if digits+decimals > ExactDigits || in[end]|0x20 == 'e' || negative && mantissa == 0 {
 		return false
 	}
 	n := int64(mantissa)

@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"bytes"
@@ -16,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 var (
@@ -46,17 +47,17 @@ var (
 		{"NaN", `{"price":NaN,"id":1}`, "typed", row{"price": "NaN", "id": int64(1)}},
 		{"cut short", `{"ok":true,"place":{"tags":["a"],"lat":12`, "place.lat: not a number that fits a double",
 			row{"ok": true, "place": row{"tags": []any{"a"}}}},
-		{"trailing bytes", `{"id":1}}`, notJSON, row{"id": int64(1)}},
-		{"empty", ``, notJSON, nil},
+		{"trailing bytes", `{"id":1}}`, shred.NotJSON, row{"id": int64(1)}},
+		{"empty", ``, shred.NotJSON, nil},
 		{"absurd nesting", `{"x":` + deepJSON + `,"id":1}`, "nested too deeply", row{"id": int64(1)}},
-		{"endless repeats", `{"id":1` + strings.Repeat(`,"stops":[]`, maxRowEntries/2) + `}`, "stops: too many entries", row{"id": int64(1)}},
+		{"endless repeats", `{"id":1` + strings.Repeat(`,"stops":[]`, shred.MaxRowEntries/2) + `}`, "stops: too many entries", row{"id": int64(1)}},
 		{"a repeated map key", `{"scores":{"a":1,"a":2,"b":3}}`, "scores: a key is repeated", row{"scores": row{"a": 1.0, "b": 3.0}}},
 		{"unknown schema", string(frame(9)) + `{"id":1}`, "unknown schema id 9", row{"id": nil}},
 	}
 )
 
 func TestJSONExamples(t *testing.T) {
-	tb := newTable(t, schemaFile(t, 1, JSON, "all.json"))
+	tb := newTable(t, schemaFile(t, 1, shred.JSON, "all.json"))
 	for _, e := range jsonExamples {
 		e.run(t, tb)
 	}
@@ -66,17 +67,17 @@ func TestJSONExamples(t *testing.T) {
 }
 
 func TestJSONWithoutARequiredMemberDoesNotFit(t *testing.T) {
-	tb := newTable(t, Schema{ID: 1, Type: JSON, Text: `{"properties":{"a":{},"b":{}},"required":["b"]}`})
+	tb := newTable(t, shred.Schema{ID: 1, Type: shred.JSON, Text: `{"properties":{"a":{},"b":{}},"required":["b"]}`})
 	example{"missing", `{"a":1}`, "b: missing", row{"a": "1"}}.run(t, tb)
 }
 
 func TestRepeatedKeyIsFoundInALargeMap(t *testing.T) {
-	tb := newTable(t, schemaFile(t, 1, JSON, "all.json"))
+	tb := newTable(t, schemaFile(t, 1, shred.JSON, "all.json"))
 	var entries string
-	for i := range 3 * smallMapKeys {
+	for i := range 3 * shred.SmallMapKeys {
 		entries += fmt.Sprintf(`"%d":0,`, i)
 	}
-	for i := range 3 * smallMapKeys {
+	for i := range 3 * shred.SmallMapKeys {
 		example{"repeat", fmt.Sprintf(`{"scores":{%s"%d":0}}`, entries, i), "scores: a key is repeated", nil}.run(t, tb)
 		example{"no repeat", `{"scores":{` + entries + `"x":0}}`, "typed", nil}.run(t, tb)
 	}
@@ -127,11 +128,11 @@ func jsonColumns(t failer, n *column.Node, text json.RawMessage) any {
 	}
 	// Package time knows no leap seconds, and wants a layout for each spelling.
 	s, leap := strings.ToUpper(s), int64(0)
-	if len(s) > dateBytes {
-		s = s[:dateBytes] + "T" + nameOfZone.ReplaceAllString(s[dateBytes+1:], "$1")
+	if len(s) > shred.DateBytes {
+		s = s[:shred.DateBytes] + "T" + nameOfZone.ReplaceAllString(s[shred.DateBytes+1:], "$1")
 		s = strings.NewReplacer(" ", "", "UTC", "Z").Replace(s)
 	}
-	if len(s) >= timeBytes && s[16:19] == ":60" {
+	if len(s) >= shred.TimeBytes && s[16:19] == ":60" {
 		s, leap = s[:17]+"59"+s[19:], 1e6
 	}
 	layouts := []string{time.DateOnly}
@@ -140,7 +141,7 @@ func jsonColumns(t failer, n *column.Node, text json.RawMessage) any {
 	}
 	for _, layout := range layouts {
 		if at, err := time.Parse(layout, s); err == nil && n.Kind == column.Date {
-			return at.Unix() / secondsPerDay
+			return at.Unix() / shred.SecondsPerDay
 		} else if err == nil {
 			return at.UnixMicro() + leap
 		}
@@ -156,7 +157,7 @@ var (
 
 // strictJSON takes away a frame and a byte order mark, and puts NaN and the infinities into quotes.
 func strictJSON(value []byte) []byte {
-	text := bytes.TrimPrefix(bytes.TrimPrefix(value, frame(1)), []byte(byteOrderMark))
+	text := bytes.TrimPrefix(bytes.TrimPrefix(value, frame(1)), []byte(shred.ByteOrderMark))
 	return stringOrWord.ReplaceAllFunc(text, func(found []byte) []byte {
 		if found[0] == '"' {
 			return found
@@ -165,7 +166,7 @@ func strictJSON(value []byte) []byte {
 	})
 }
 
-func agreeOnJSON(t failer, tb *table, value []byte) Row {
+func agreeOnJSON(t failer, tb *table, value []byte) shred.Row {
 	result, columns := tb.shred(t, value)
 	if result.Unfit == nil {
 		text := strictJSON(value)
@@ -240,7 +241,7 @@ func (s serializer) quote(text string) string {
 }
 
 func TestJSONOfAnySerializerIsTypedAndAgreesWithEncodingJSON(t *testing.T) {
-	tb := newTable(t, schemaFile(t, 1, JSON, "all.json"))
+	tb := newTable(t, schemaFile(t, 1, shred.JSON, "all.json"))
 	rapid.Check(t, func(t *rapid.T) {
 		s := serializer{t, rapid.SampledFrom([]string{",", ", ", ",\n  "}).Draw(t, "comma"),
 			rapid.SampledFrom([]string{":", ": ", " : "}).Draw(t, "colon"), rapid.Bool().Draw(t, "ascii")}
@@ -259,7 +260,7 @@ func mutate(t *rapid.T, value []byte) []byte {
 }
 
 func FuzzJSON(f *testing.F) {
-	tb := newTable(f, schemaFile(f, 1, JSON, "all.json"))
+	tb := newTable(f, schemaFile(f, 1, shred.JSON, "all.json"))
 	for _, e := range jsonExamples {
 		f.Add([]byte(e.value[:min(len(e.value), 500)]))
 	}
@@ -267,7 +268,7 @@ func FuzzJSON(f *testing.F) {
 }
 
 func TestANumberThatOnlyRoundsToAnIntegerIsNotOne(t *testing.T) {
-	tb := newTable(t, schemaFile(t, 1, JSON, "all.json"))
+	tb := newTable(t, schemaFile(t, 1, shred.JSON, "all.json"))
 	for text, whole := range map[string]bool{
 		"1e3": true, "1.50E+1": true, "-1200e-2": true, "-0.0e-400": true,
 		"1.55e1": false, "-1200e-3": false, "1e-400": false, "1e-99999999999999999999": false, "0.99999999999999999999e0": false,

@@ -9,7 +9,7 @@ import "github.com/tarnhq/tarn/internal/format/column"
 func (s *Shredder) jsonUnion(f *field, c byte, rep uint8) bool {
 	var taken *field
 	for _, branch := range f.children {
-		if taken == nil && jsonTypeOf(branch.Kind) == jsonTypeAt(c) {
+		if taken == nil && JSONTypeOf(branch.Kind) == jsonTypeAt(c) {
 			taken = branch
 		}
 	}
@@ -28,21 +28,21 @@ func (s *Shredder) jsonUnion(f *field, c byte, rep uint8) bool {
 }
 
 // jsonTypeAt goes by the first byte of a value that is not null.
-func jsonTypeAt(c byte) jsonType {
+func jsonTypeAt(c byte) JSONType {
 	switch c {
 	case '"':
-		return typeString
+		return TypeString
 	case '{':
-		return typeObject
+		return TypeObject
 	case '[':
-		return typeArray
+		return TypeArray
 	case 't', 'f':
-		return typeBoolean
+		return TypeBoolean
 	}
-	return typeNumber
+	return TypeNumber
 }
 
-// isJSONScalar reports whether JSON's own values fill a column of a kind.
-func isJSONScalar(k column.Kind) bool {
+// IsJSONScalar reports whether JSON's own values fill a column of a kind.
+func IsJSONScalar(k column.Kind) bool {
 	return k == column.Boolean || k == column.Long || k == column.Double || k == column.String
 }

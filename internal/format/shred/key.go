@@ -12,7 +12,6 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tarnhq/tarn/internal/format/column"
-	"github.com/tarnhq/tarn/internal/format/envelope"
 )
 
 // A key that names a schema is binary, and it is all that a tombstone has. So a table whose topic has key
@@ -29,8 +28,6 @@ const (
 
 	// A key whose text would be longer has none. Each element of a list repeats its fields' names.
 	maxKeyTextBytes = 1 << 20
-	// maxKeyPartsBytes bounds the Parts of all of a table's keys.
-	maxKeyPartsBytes = 32 << 10
 )
 
 // A KeySchema is all that is needed to read the keys that name one schema.
@@ -58,95 +55,13 @@ func (k KeySchema) lacksMessage(index []int) bool {
 	return k.Layout != nil && !has(*k.Layout) && !slices.ContainsFunc(k.Parts, has)
 }
 
-// partsFor returns the Parts of a schema for l's keys, given its own layout.
-func (l Layout) partsFor(s Schema, own Layout) (parts []Layout, partial bool) {
-	room := maxKeyPartsBytes
-	for _, k := range l.Keys {
-		room -= len(envelope.JSON(k.Parts))
-	}
-	parts = []Layout{}
-	messages, _ := compileMessages(s) // it has compiled for own
-	bytesLeft := maxRelatedBytes / 16
-	s.NoGuesses = true
-	for _, m := range messages {
-		if !own.LacksMessage(s.ID, m.index) {
-			continue
-		}
-		bytesLeft -= s.textBytes() + compileCostBytes
-		if bytesLeft < 0 || room <= 0 {
-			return parts, true
-		}
-		s.Messages = [][]int{m.index}
-		part, err := Evolve(Layout{Extra: true}, []Schema{s})
-		part.Aliases = own.Aliases
-		if size := len(envelope.JSON(part)); err == nil && len(part.Plans) > 0 && size <= room {
-			parts = append(parts, part)
-			room -= size
-		} else {
-			partial = partial || size > room
-		}
-	}
-	return parts, partial
-}
-
 // KnowsKey reports whether l can read the keys of a schema.
 func (l Layout) KnowsKey(schemaID int) bool {
 	return slices.ContainsFunc(l.Keys, func(k KeySchema) bool { return k.ID == schemaID && !k.lacksParts() })
 }
 
-// WithKey returns l with a schema for keys, and with the KeyColumn. It leaves the Version to its caller,
-// who must give the one that the result is to have. A header may name the schema by any of the GUIDs.
-func (l Layout) WithKey(s Schema, version int, guids ...uuid.UUID) (Layout, error) {
-	key := KeySchema{ID: s.ID, GUIDs: guids}
-	if s.Type != JSON {
-		s.NoGuesses = false // no key can add a plan
-		own, err := Evolve(Layout{Extra: true}, []Schema{s})
-		if err != nil {
-			return l, err
-		}
-		for _, guid := range guids {
-			own.Aliases = append(own.Aliases, SchemaName{ID: s.ID, GUID: guid})
-		}
-		key.Layout = &own
-	}
-	if s.Type == Protobuf {
-		key.Parts, key.Partial = l.partsFor(s, *key.Layout)
-	}
-	if i := slices.IndexFunc(l.Keys, func(k KeySchema) bool { return k.ID == s.ID }); i >= 0 {
-		l.Keys = slices.Delete(slices.Clone(l.Keys), i, i+1)
-		if len(key.Parts) == 0 { // no row gains
-			l.Keys = append(l.Keys, key)
-			return l, nil
-		}
-	}
-	if s.Type == Avro {
-		root := parseDeclarations(s)
-		key.Single = root != nil && root.declared == nil
-	}
-
-	if l.keyColumn() == 0 {
-		id := max(column.LastID(l.Typed)+1, column.FirstTypedID)
-		if id > column.MaxID {
-			return l, notTable("the table has no room for the column %s", KeyColumn)
-		}
-		if len(l.Typed) == 0 {
-			l.Edition = Edition
-		}
-		l.Typed = append(slices.Clip(l.Typed), column.Column{ID: id, Name: KeyColumn, Kind: column.String})
-	}
-
-	// Any older row may name the schema, whether it has leftovers or not.
-	l.addGain(version, []int{l.keyColumn()})
-	refill := Refill{Version: version, Complete: l.keyColumn() - 1}
-	if !slices.Contains(l.Refills, refill) {
-		l.Refills = append(slices.Clip(l.Refills), refill)
-	}
-	l.Keys = append(slices.Clip(l.Keys), key)
-	return l, nil
-}
-
-// keyColumn returns the id of the KeyColumn, or 0.
-func (l Layout) keyColumn() int {
+// KeyColumnID returns the id of the KeyColumn, or 0.
+func (l Layout) KeyColumnID() int {
 	for _, c := range l.Typed {
 		if c.Name == KeyColumn {
 			return c.ID
@@ -171,7 +86,7 @@ type compiledKey struct {
 }
 
 func newKeyReader(l Layout, tree *column.Tree, vectors []column.Vector) (*keyReader, error) {
-	node := typedNode(tree, l.keyColumn())
+	node := TypedNode(tree, l.KeyColumnID())
 	if node == nil || node.Kind != column.String {
 		return nil, errors.New("the keys have no column")
 	}
@@ -281,7 +196,7 @@ func (k *compiledKey) decode(key, header []byte) (text []byte, entries int) {
 	// A Protobuf file's other messages have columns there too.
 	var columns []*column.Node
 	for _, f := range s.followed.root.children {
-		if f.Wire != wireSpare {
+		if f.Wire != WireSpare {
 			columns = append(columns, f.node)
 		}
 	}
@@ -292,7 +207,7 @@ func (k *compiledKey) decode(key, header []byte) (text []byte, entries int) {
 	if len(text) > maxKeyTextBytes {
 		return nil, row.Entries + len(text)/8
 	}
-	if single, ok := bytes.CutPrefix(text, []byte(`{"`+bareName+`":`)); ok && k.Single {
+	if single, ok := bytes.CutPrefix(text, []byte(`{"`+BareName+`":`)); ok && k.Single {
 		text = single[:len(single)-1]
 	}
 	return text, row.Entries

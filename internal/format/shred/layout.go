@@ -1,11 +1,10 @@
 // Package shred splits a value into typed columns and a shape, and renders the
 // same bytes from them again.
 //
-// Evolve turns schemas into a Layout: columns, and a plan for each schema. Infer
-// does the same for JSON that has none, from a Survey of the values. A
-// Shredder follows the plans. A shape is a small program over the columns, so
-// a Renderer needs no schema at all. See docs/use/schemas.md for the types and
-// docs/formats/shape.md for the shapes.
+// A Shredder follows a Layout: columns, and a plan for each schema. Package evolve makes
+// those from schemas, and package infer from a Survey of JSON that has none. A shape is a small
+// program over the columns, so a Renderer needs no schema at all. See docs/use/schemas.md for
+// the types and docs/formats/shape.md for the shapes.
 package shred
 
 import (
@@ -63,16 +62,16 @@ type Layout struct {
 	Refills []Refill `json:"refills,omitempty"`
 	// PackedFills takes the place of Fills once those are too many: see pack.go.
 	PackedFills []byte `json:"packed_fills,omitempty"`
-	// Outlines spare Relate the parsing of a long history: see outline.go.
+	// Outlines spare Relate the parsing of a long history: see evolve/outline.go.
 	Outlines []byte `json:"outlines,omitempty"`
 
-	// Edition is that of the release whose plans it has: see replan.go.
+	// Edition is that of the release whose plans it has: see evolve/replan.go.
 	Edition int `json:"edition,omitempty"`
 
 	// These decide the names that engines see: see names.go.
 	Claims []Claim `json:"claims,omitempty"`
 	Gains  []Gain  `json:"gains,omitempty"` // by their Version
-	// Leftovers decide which Gain a new column gets: see complete.go.
+	// Leftovers decide which Gain a new column gets: see leftovers.go.
 	Leftovers Leftovers `json:"leftovers,omitzero"`
 	// Lacking are the columns that some plan should fill, and no Fill says how.
 	Lacking []int `json:"lacking,omitempty"`
@@ -146,7 +145,7 @@ type Field struct {
 	Name   string      `json:"name,omitempty"`
 	Column int         `json:"column,omitempty"` // a field id
 	Kind   column.Kind `json:"kind,omitempty"`   // as written; the column may be wider
-	Wire   wire        `json:"wire,omitempty"`
+	Wire   Wire        `json:"wire,omitempty"`
 	Fields []*Field    `json:"fields,omitempty"` // as a Column's Children, or a union's branches
 
 	Required bool  `json:"required,omitempty"`  // JSON: a value without it does not fit
@@ -156,7 +155,7 @@ type Field struct {
 	Number   int32 `json:"number,omitempty"`    // Protobuf
 	Oneof    int   `json:"oneof,omitempty"`     // Protobuf: which one it is in, from 1
 	Implicit bool  `json:"implicit,omitempty"`  // Protobuf: absent means zero, not null
-	Decimals int   `json:"decimals,omitempty"`  // of the unit that wireClock, wireDigits or a JSON time of day counts
+	Decimals int   `json:"decimals,omitempty"`  // of the unit that WireClock, WireDigits or a JSON time of day counts
 	Rest     bool  `json:"rest,omitempty"`      // Avro: bytes without a length, up to the value's end
 	OrNumber bool  `json:"or_number,omitempty"` // JSON: a string that takes a number too, as its text
 	Sole     bool  `json:"sole,omitempty"`      // Protobuf: the root of the message that a value without an index is
@@ -173,67 +172,67 @@ type Field struct {
 	Record  int              `json:"record,omitempty"`
 	Symbols map[int32]string `json:"symbols,omitempty"`
 
-	// Only while a schema is parsed.
-	spare   *Field // what Spare is to be, should the field get no column
-	shown   *Field // Avro: what a type's annotations make of it, if it gets a column
-	awkward error  // why it can have none
-	whole   bool   // it is the one field of a wireBare root
-	branch  bool   // it is one of a union's
-	nuance
-	// alternative says that a JSON Schema gives the Kind in a oneOf or anyOf, so other values may be valid too.
-	alternative bool
-	// open says that a JSON Schema takes any value here.
-	open bool
+	// The rest is not stored. Package evolve sets these while it parses a schema.
+	SpareType *Field `json:"-"` // what Spare is to be, should the field get no column
+	Shown     *Field `json:"-"` // Avro: what a type's annotations make of it, if it gets a column
+	Awkward   error  `json:"-"` // why it can have none
+	Whole     bool   `json:"-"` // it is the one field of a WireBare root
+	Branch    bool   `json:"-"` // it is one of a union's
+	Nuance    `json:"-"`
+	// Alternative says that a JSON Schema gives the Kind in a oneOf or anyOf, so other values may be valid too.
+	Alternative bool `json:"-"`
+	// Open says that a JSON Schema takes any value here.
+	Open bool `json:"-"`
 
-	// These are set only for Relate. fallback is the default of an Avro enum.
-	declared  *declaration
-	fallback  string
-	typeName  string // of a named Avro type, in full
-	standsFor int    // the column of the branch that a bare value is shown in: see wrapInto
-	isChosen  bool   // see echoWithin
+	// These are set only for Relate. Fallback is the default of an Avro enum.
+	Declared  *Declaration `json:"-"`
+	Fallback  string       `json:"-"`
+	TypeName  string       `json:"-"` // of a named Avro type, in full
+	StandsFor int          `json:"-"` // the column of the branch that a bare value is shown in: see wrapInto
+	IsChosen  bool         `json:"-"` // see echoWithin
 
-	// borrowed is set only on a Shredder's copies: the value's own schema does not ask for this field.
-	borrowed bool
+	// Borrowed is set only on a Shredder's copies: the value's own schema does not ask for this field.
+	Borrowed bool `json:"-"`
 	// defaulted is set on such a field if the value's own plan has a Fill that gives it its zero.
 	defaulted bool
 
 	// Evolve moves these into the Layout's columns and Enums.
-	precision, scale int
-	symbols          Enum
+	Precision, Scale int  `json:"-"`
+	Numbers          Enum `json:"-"`
 }
 
-// A wire says how a Field is encoded, where its Kind leaves that open. The
+// A Wire says how a Field is encoded, where its Kind leaves that open. The
 // numbers are stored.
-type wire uint8
+type Wire uint8
 
 const (
-	wireNatural   wire = iota
-	wireVarint         // Protobuf: int32, int64, uint64, bool
-	wireUint32         // Protobuf
-	wireZigzag         // Protobuf's sint, Avro's int and long
-	wireMillis         // Avro: a timestamp
-	wireFixed32        // float, and Protobuf's fixed32 and sfixed32
-	wireFixed64        // likewise
-	wireBytes          // string and bytes
-	wireFixed          // Avro
-	wireEnum           // a number that stands for a symbol
-	wireEmpty          // a record or message without fields: true where present
-	wireTimestamp      // google.protobuf.Timestamp
-	wireNull           // Avro: always null
-	wireOptional       // Avro: a union with one branch that is not null
-	wireUnion          // Avro: a struct with a field for each branch
-	wireText           // JSON: any value, kept as its text
-	wireBare           // JSON: a root whose only field is the whole value
-	wireSpare          // a field without a column: see spare.go
+	WireNatural   Wire = iota
+	WireVarint         // Protobuf: int32, int64, uint64, bool
+	WireUint32         // Protobuf
+	WireZigzag         // Protobuf's sint, Avro's int and long
+	WireMillis         // Avro: a timestamp
+	WireFixed32        // float, and Protobuf's fixed32 and sfixed32
+	WireFixed64        // likewise
+	WireBytes          // string and bytes
+	WireFixed          // Avro
+	WireEnum           // a number that stands for a symbol
+	WireEmpty          // a record or message without fields: true where present
+	WireTimestamp      // google.protobuf.Timestamp
+	WireNull           // Avro: always null
+	WireOptional       // Avro: a union with one branch that is not null
+	WireUnion          // Avro: a struct with a field for each branch
+	WireText           // JSON: any value, kept as its text
+	WireBare           // JSON: a root whose only field is the whole value
+	WireSpare          // a field without a column: see spare.go
 
 	// The column shows these in another form than the event has: see recode.go.
-	wireNanos          // a timestamp
-	wireClock          // Avro: a time of day, as text
-	wireDigits         // Avro: a decimal in bytes or in a fixed, as text
-	wireScaledDigits   // Avro: Debezium's VariableScaleDecimal, as text
-	wireDecimalMessage // confluent.type.Decimal, as text
-	wireStruct         // google.protobuf.Struct, as JSON text
-	wireValue          // likewise, google.protobuf.Value
-	wireList           // likewise, google.protobuf.ListValue
-	wireCount          // JSON: a date in days, or a timestamp in microseconds
+	WireNanos          // a timestamp
+	WireClock          // Avro: a time of day, as text
+	WireDigits         // Avro: a decimal in bytes or in a fixed, as text
+	WireScaledDigits   // Avro: Debezium's VariableScaleDecimal, as text
+	WireDecimalMessage // confluent.type.Decimal, as text
+	WireStruct         // google.protobuf.Struct, as JSON text
+	WireValue          // likewise, google.protobuf.Value
+	WireList           // likewise, google.protobuf.ListValue
+	WireCount          // JSON: a date in days, or a timestamp in microseconds
 )

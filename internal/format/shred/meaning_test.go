@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"encoding/binary"
@@ -8,35 +8,38 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/evolve"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // stored returns the layout that schemas give when each comes in a later fold than the last.
-func stored(t failer, l Layout, schemas ...Schema) Layout {
+func stored(t failer, l shred.Layout, schemas ...shred.Schema) shred.Layout {
 	t.Helper()
 	for i := range schemas {
-		next, err := Evolve(l, schemas[:i+1])
+		next, err := evolve.Evolve(l, schemas[:i+1])
 		check(t, err)
 		text, err := json.Marshal(next)
 		check(t, err)
-		l = Layout{}
+		l = shred.Layout{}
 		check(t, json.Unmarshal(text, &l))
 	}
 	return l
 }
 
 func TestAColumnKeepsItsMeaningAtEveryLevel(t *testing.T) {
-	union := func(id int, namespaces ...string) Schema {
+	union := func(id int, namespaces ...string) shred.Schema {
 		branches := []string{`"int"`}
 		for _, namespace := range namespaces {
 			branches = append(branches, fmt.Sprintf(`{"type":"record","name":"%s.Event","fields":[{"name":%[1]q,"type":"int"}]}`, namespace))
 		}
 		return record(id, `{"name":"u","type":[`+strings.Join(branches, ",")+`]}`)
 	}
-	opens := func(id int, kind, unit string) Schema {
+	opens := func(id int, kind, unit string) shred.Schema {
 		return record(id, fmt.Sprintf(`{"name":"opens","type":["null",{"type":%q,"logicalType":%q}]}`, kind, unit))
 	}
 	const text, either = `"city":{"type":"string"}`, `"city":{"type":["string","integer"]}`
-	for want, schemas := range map[string][]Schema{
+	for want, schemas := range map[string][]shred.Schema{
 		"city string, city_json string":   {object(1, text), object(2, either), object(3, text), object(4, either)},
 		"city string, city_string string": {object(1, either), object(2, text)},
 		"a list<element string>, a_list list<element string>": {
@@ -55,10 +58,10 @@ func TestAColumnKeepsItsMeaningAtEveryLevel(t *testing.T) {
 		"price long, price_double double, price_double_2 double": {
 			object(1, `"price":{"type":"integer"},"price_double":{"type":"number"}`), object(2, `"price":{"type":"number"}`)},
 	} {
-		for _, empty := range []Layout{{}, {Extra: true}} {
-			together, err := Evolve(empty, schemas)
+		for _, empty := range []shred.Layout{{}, {Extra: true}} {
+			together, err := evolve.Evolve(empty, schemas)
 			check(t, err)
-			for _, l := range []Layout{together, stored(t, empty, schemas...)} {
+			for _, l := range []shred.Layout{together, stored(t, empty, schemas...)} {
 				if got := describe(l.Typed); got != want {
 					t.Errorf("got %s, want %s", got, want)
 				}
@@ -68,7 +71,7 @@ func TestAColumnKeepsItsMeaningAtEveryLevel(t *testing.T) {
 }
 
 func TestAJSONMemberFillsEveryColumnThatItHasHad(t *testing.T) {
-	tb := evolvedTable(t, Layout{Extra: true},
+	tb := evolvedTable(t, shred.Layout{Extra: true},
 		object(1, `"city":{"type":"string"},"price":{"type":"integer"},"tip":{"type":"integer"},"to":{"properties":{"zip":{"type":"integer"}}}`),
 		object(2, `"city":{"type":["string","integer"]},"price":{"type":"number"},"to":{}`),
 		object(3, `"city":{"type":["string","integer"]},"price":{"type":"boolean"},"to":{}`))
@@ -83,29 +86,29 @@ func TestAJSONMemberFillsEveryColumnThatItHasHad(t *testing.T) {
 		{"of another type", `{"tip":"a"}`, "tip: not a 64-bit integer", row{"tip": nil, "_kafka_extra": `{"tip":"a"}`}},
 		{"an object", `{"to":{"zip":1,"x":2}}`, "typed", row{"to": row{"zip": int64(1)}, "to_json": `{"zip":1,"x":2}`, "_kafka_extra": nil}},
 		{"a member twice", `{"city":"Oslo","city":7}`, "raw", row{"city": "7", "city_json": "7"}},
-		{"cut short", `{"tip":5,"to":{"zip":1,`, notJSON, row{"tip": int64(5)}},
+		{"cut short", `{"tip":5,"to":{"zip":1,`, shred.NotJSON, row{"tip": int64(5)}},
 	} {
 		e.run(t, tb)
 	}
 }
 
 func TestPlainJSONKeepsItsColumnsWhenTheSchemaGainsOrLosesAllProperties(t *testing.T) {
-	open, rides := Schema{ID: 1, Type: JSON, Text: `{}`}, object(2, `"tip":{"type":"integer"}`)
-	for _, schemas := range [][]Schema{{open, rides}, {rides, open}} {
-		tb := evolvedTable(t, Layout{Extra: true}, schemas...)
+	open, rides := shred.Schema{ID: 1, Type: shred.JSON, Text: `{}`}, object(2, `"tip":{"type":"integer"}`)
+	for _, schemas := range [][]shred.Schema{{open, rides}, {rides, open}} {
+		tb := evolvedTable(t, shred.Layout{Extra: true}, schemas...)
 		example{"an object", `{"tip":5}`, "typed", row{"tip": int64(5), "value": `{"tip":5}`}}.run(t, tb)
 		example{"a number", `5`, "typed", row{"tip": nil, "value": `5`}}.run(t, tb)
 	}
 }
 
 func TestAMemberCalledValueIsNotTheWholeValue(t *testing.T) {
-	open, reading := Schema{ID: 1, Type: JSON, Text: `{"type":"object"}`}, object(2, `"value":{"type":["boolean","number"]}`)
+	open, reading := shred.Schema{ID: 1, Type: shred.JSON, Text: `{"type":"object"}`}, object(2, `"value":{"type":["boolean","number"]}`)
 	const event = `{"value":5}`
-	example{"later", event, "typed", row{"value": event, "value_json": "5"}}.run(t, evolvedTable(t, stored(t, Layout{Extra: true}, open, reading)))
-	example{"earlier", event, "typed", row{"value": "5", "value_json": event}}.run(t, evolvedTable(t, stored(t, Layout{Extra: true}, reading, open)))
+	example{"later", event, "typed", row{"value": event, "value_json": "5"}}.run(t, evolvedTable(t, stored(t, shred.Layout{Extra: true}, open, reading)))
+	example{"earlier", event, "typed", row{"value": "5", "value_json": event}}.run(t, evolvedTable(t, stored(t, shred.Layout{Extra: true}, reading, open)))
 
 	open.ID, reading.ID = 3, 4
-	l := stored(t, Layout{Extra: true}, Schema{ID: 1, Type: JSON, Text: `{}`}, object(2, `"value":{}`), open, reading)
+	l := stored(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Type: shred.JSON, Text: `{}`}, object(2, `"value":{}`), open, reading)
 	if got := describe(l.Typed); got != "value string, value_json string" {
 		t.Errorf("got %s", got)
 	}
@@ -113,8 +116,8 @@ func TestAMemberCalledValueIsNotTheWholeValue(t *testing.T) {
 
 func TestAListMayBeTheWholeValueInOneVersionAndAMemberInAnother(t *testing.T) {
 	list := func(kind string) string { return `{"items":{"properties":{"n":{"type":"` + kind + `"}}}}` }
-	schemas := []Schema{
-		{ID: 1, Type: JSON, Text: list("integer")}, object(2, `"value":`+list("number")), {ID: 3, Type: JSON, Text: list("string")}, object(4, `"tip":{}`),
+	schemas := []shred.Schema{
+		{ID: 1, Type: shred.JSON, Text: list("integer")}, object(2, `"value":`+list("number")), {ID: 3, Type: shred.JSON, Text: list("string")}, object(4, `"tip":{}`),
 	}
 	cells := row{"n": int64(5), "n_double": 5.0}
 	want := row{"value": []any{cells}}
@@ -122,7 +125,7 @@ func TestAListMayBeTheWholeValueInOneVersionAndAMemberInAnother(t *testing.T) {
 		if latest > 2 {
 			cells["n_string"] = "5"
 		}
-		tb := evolvedTable(t, Layout{Extra: true}, schemas[:latest]...)
+		tb := evolvedTable(t, shred.Layout{Extra: true}, schemas[:latest]...)
 		example{"whole", `[{"n":5}]`, "typed", want}.run(t, tb)
 		example{"a member", `{"value":[{"n":5}]}`, "typed", want}.run(t, tb)
 	}
@@ -130,17 +133,17 @@ func TestAListMayBeTheWholeValueInOneVersionAndAMemberInAnother(t *testing.T) {
 
 func TestPlansForOldRowsDoNotGrowWithVersionsTimesColumns(t *testing.T) {
 	const versions = 400
-	for language, format := range map[Type]string{
-		JSON:     `{"properties":{"a%[1]d":{},"b%[1]d":{}}}`,
-		Protobuf: `syntax = "proto3"; message M { int32 a%[1]d = %[1]d1; int32 b%[1]d = %[1]d2; }`,
+	for language, format := range map[shred.Type]string{
+		shred.JSON:     `{"properties":{"a%[1]d":{},"b%[1]d":{}}}`,
+		shred.Protobuf: `syntax = "proto3"; message M { int32 a%[1]d = %[1]d1; int32 b%[1]d = %[1]d2; }`,
 	} {
-		var schemas []Schema
+		var schemas []shred.Schema
 		for id := 1; id <= versions; id++ {
-			schemas = append(schemas, Schema{ID: id, Type: language, Text: fmt.Sprintf(format, id)})
+			schemas = append(schemas, shred.Schema{ID: id, Type: language, Text: fmt.Sprintf(format, id)})
 		}
-		l, err := Evolve(Layout{Extra: true}, schemas)
+		l, err := evolve.Evolve(shred.Layout{Extra: true}, schemas)
 		check(t, err)
-		plans, fields := l.widened().Plans, 0
+		plans, fields := l.Widened().Plans, 0
 		for _, p := range plans {
 			fields += len(p.Root.Fields)
 		}
@@ -151,7 +154,7 @@ func TestPlansForOldRowsDoNotGrowWithVersionsTimesColumns(t *testing.T) {
 }
 
 func TestEchoesCountAgainstAValuesCost(t *testing.T) {
-	var schemas []Schema
+	var schemas []shred.Schema
 	for depth := range 28 {
 		for _, kind := range []string{"integer", "string", "boolean"} {
 			nested := strings.Repeat(`{"items":`, depth) + `{"type":"` + kind + `"}` + strings.Repeat("}", depth)
@@ -159,30 +162,30 @@ func TestEchoesCountAgainstAValuesCost(t *testing.T) {
 		}
 	}
 	value := []byte(`{"a":"` + strings.Repeat("x", 4<<20) + `"}`)
-	if result, _ := evolvedTable(t, Layout{Extra: true}, schemas...).shred(t, value); !result.OverBound {
+	if result, _ := evolvedTable(t, shred.Layout{Extra: true}, schemas...).shred(t, value); !result.OverBound {
 		t.Errorf("reading %d bytes %d times cost %d entries", len(value), len(schemas), result.Entries)
 	}
 }
 
 func TestAtLevel1AMessageThatIsProducedKeepsItsColumns(t *testing.T) {
 	const messages = `syntax = "proto3"; message Item { string id = 1; } message Order { int64 id = 1; repeated Item items = 2; }`
-	tb := evolvedTable(t, stored(t, Layout{},
-		Schema{ID: 1, Type: Protobuf, Text: messages},
-		Schema{ID: 2, Type: Protobuf, Text: messages + ` message Batch { repeated Order orders = 1; }`}))
+	tb := evolvedTable(t, stored(t, shred.Layout{},
+		shred.Schema{ID: 1, Type: shred.Protobuf, Text: messages},
+		shred.Schema{ID: 2, Type: shred.Protobuf, Text: messages + ` message Batch { repeated Order orders = 1; }`}))
 	for id := 1; id <= 2; id++ {
 		example{fmt.Sprint("version ", id), string(frame(id, 2, 2, 8, 7)), "typed", row{"id": int64(7)}}.run(t, tb)
 	}
 }
 
 func TestAMapsEntryContestsNoName(t *testing.T) {
-	l := stored(t, Layout{Extra: true}, Schema{ID: 1, Type: Protobuf, Text: `syntax = "proto3"; message Reading { double value = 1; map<string, string> tags = 2; }`})
+	l := stored(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Type: shred.Protobuf, Text: `syntax = "proto3"; message Reading { double value = 1; map<string, string> tags = 2; }`})
 	if got := describe(l.Typed); got != "value double, tags map<key string, value string>" {
 		t.Errorf("got %s", got)
 	}
 }
 
 func TestARepeatedKeyOfAJSONSchemaCountsOnce(t *testing.T) {
-	l := stored(t, Layout{}, object(1, `"a":{"type":"string"},"b":{"type":"boolean"},"a":{"type":"integer"}`))
+	l := stored(t, shred.Layout{}, object(1, `"a":{"type":"string"},"b":{"type":"boolean"},"a":{"type":"integer"}`))
 	if got := describe(l.Typed); got != "a long, b boolean" {
 		t.Errorf("got %s", got)
 	}
@@ -190,7 +193,7 @@ func TestARepeatedKeyOfAJSONSchemaCountsOnce(t *testing.T) {
 
 func TestBranchesOfRelatedTypesGiveOneOfThem(t *testing.T) {
 	const numbers, times = `[{"type":"number"},{"type":"integer"}]`, `[{"type":"string"},{"type":"string","format":"date-time"}]`
-	l := stored(t, Layout{}, object(1, `"a":{"allOf":`+numbers+`},"b":{"anyOf":`+numbers+`},"c":{"allOf":`+times+`},"d":{"anyOf":`+times+`},
+	l := stored(t, shred.Layout{}, object(1, `"a":{"allOf":`+numbers+`},"b":{"anyOf":`+numbers+`},"c":{"allOf":`+times+`},"d":{"anyOf":`+times+`},
 		"e":{"properties":{"n":{"type":"number"}},"oneOf":[{"properties":{"n":{"type":"integer"}}},{"required":["n"]}]}`))
 	if got := describe(l.Typed); got != "a long, b double, c timestamptz, d string, e struct<n double>" {
 		t.Errorf("got %s", got)
@@ -199,9 +202,9 @@ func TestBranchesOfRelatedTypesGiveOneOfThem(t *testing.T) {
 
 func TestWhatAColumnRoundsOrLacksIsInExtra(t *testing.T) {
 	const big = "9007199254740993"
-	tb := evolvedTable(t, Layout{Extra: true},
+	tb := evolvedTable(t, shred.Layout{Extra: true},
 		object(1, `"was":{"type":"number"},"text":{"type":"number"}`),
-		Schema{ID: 2, Type: JSON, Text: `{"properties":{"a":{"type":"number"},"was":{"type":"integer"},"text":{"type":"string"},
+		shred.Schema{ID: 2, Type: shred.JSON, Text: `{"properties":{"a":{"type":"number"},"was":{"type":"integer"},"text":{"type":"string"},
 			"l":{"items":{"type":"number"}},"at":{"type":"string","format":"date-time"}},"if":{},"then":{"properties":{"b":{"type":"integer"}}}}`})
 	for _, e := range []example{
 		{"a number", `{"a":` + big + `,"l":[1,` + big + `,2]}`, "a: not a number that fits a double", row{"a": nil, "_kafka_extra": `{"a":` + big + `,"l":[null,` + big + `]}`}},
@@ -232,13 +235,13 @@ func TestAnAvroTimeThatEnginesCannotShowIsUnfit(t *testing.T) {
 func TestAnEarlierSchemaIsParsedAgainOnlyIfNeedBeAndIfItIsNotTooDear(t *testing.T) {
 	millis := record(1, `{"name":"at","type":{"type":"int","logicalType":"time-millis"}}`)
 	micros := record(2, `{"name":"at","type":{"type":"long","logicalType":"time-micros"}}`)
-	old := stored(t, Layout{}, millis)
+	old := stored(t, shred.Layout{}, millis)
 	asked := 0
 	millis.TooDear = func() bool { asked++; return true }
 
-	_, err := Evolve(old, []Schema{millis, record(2, `{"name":"at","type":"long"}`)})
+	_, err := evolve.Evolve(old, []shred.Schema{millis, record(2, `{"name":"at","type":"long"}`)})
 	check(t, err)
-	l, err := Evolve(old, []Schema{millis, micros})
+	l, err := evolve.Evolve(old, []shred.Schema{millis, micros})
 	check(t, err)
 	if got := describe(l.Typed); asked != 1 || got != "at long" {
 		t.Errorf("asked %d times, and got %s", asked, got)
@@ -252,17 +255,17 @@ func FuzzEchoes(f *testing.F) {
 	} {
 		f.Add(uint8(0), []byte(seed))
 	}
-	schemas := []Schema{
+	schemas := []shred.Schema{
 		object(1, `"a":{"type":"integer"},"l":{"items":{"properties":{"x":{"type":"integer"},"y":{"type":"string"}}}}`),
 		object(2, `"a":{"properties":{"b":{"items":{"type":"integer"}}}},"l":{"items":{"properties":{"x":{"type":"number"},"y":{}}}}`),
-		{ID: 3, Type: JSON, Text: `{"items":{"type":"string","format":"date"}}`},
+		{ID: 3, Type: shred.JSON, Text: `{"items":{"type":"string","format":"date"}}`},
 		object(4, `"a":{"properties":{"b":{"items":{"type":"number"}}}},"l":{"type":"object","additionalProperties":{"type":"number"}}`),
-		{ID: 5, Type: JSON, Text: `{}`},
+		{ID: 5, Type: shred.JSON, Text: `{}`},
 		object(6, `"a":{},"value":{"type":"boolean"}`),
 	}
 	f.Fuzz(func(t *testing.T, latest uint8, value []byte) {
 		last := schemas[int(latest)%len(schemas)]
-		for _, empty := range []Layout{{}, {Extra: true}} {
+		for _, empty := range []shred.Layout{{}, {Extra: true}} {
 			tb := evolvedTable(t, empty, append(slices.Clone(schemas), last)...)
 			tb.shred(t, value)
 			tb.shred(t, frame(last.ID, value...))
@@ -272,12 +275,12 @@ func FuzzEchoes(f *testing.F) {
 
 // A repair derives a lost layout from table files, which have the columns and not the plans.
 func TestFieldsFindTheirColumnsInALayoutWithoutPlans(t *testing.T) {
-	schemas := []Schema{
+	schemas := []shred.Schema{
 		object(1, `"city":{"type":"string"},"price":{"type":"integer"}`),
 		object(2, `"city":{"type":["string","integer"]},"price":{"type":"number"}`),
 	}
-	lost := stored(t, Layout{Extra: true}, schemas...)
-	again, err := Evolve(Layout{Version: lost.Version, Typed: lost.Typed, Extra: true}, schemas)
+	lost := stored(t, shred.Layout{Extra: true}, schemas...)
+	again, err := evolve.Evolve(shred.Layout{Version: lost.Version, Typed: lost.Typed, Extra: true}, schemas)
 	check(t, err)
 	if got, want := spell(again.Typed), spell(lost.Typed); got != want {
 		t.Errorf("the columns are %s, and were %s", got, want)
@@ -296,8 +299,8 @@ func TestAFieldTakesNoColumnThatOnlyLooksMadeUpInALayoutWithoutPlans(t *testing.
 	deleted := object(1, `"route_string":{"type":"string"}`)
 	for _, properties := range []string{`"route":{"type":"string"},"route_string":{"type":"string"}`, `"route":{"type":"string"}`} {
 		kept := object(2, properties)
-		lost := stored(t, Layout{Extra: true}, deleted, kept)
-		again, err := Evolve(Layout{Version: lost.Version, Typed: lost.Typed, Extra: true}, []Schema{kept})
+		lost := stored(t, shred.Layout{Extra: true}, deleted, kept)
+		again, err := evolve.Evolve(shred.Layout{Version: lost.Version, Typed: lost.Typed, Extra: true}, []shred.Schema{kept})
 		check(t, err)
 		for i, field := range again.Plans[0].Root.Fields {
 			if was := lost.Plans[1].Root.Fields[i].Column; field.Column != was {
@@ -308,12 +311,12 @@ func TestAFieldTakesNoColumnThatOnlyLooksMadeUpInALayoutWithoutPlans(t *testing.
 }
 
 // cityAfterARepair reports if a version fills another column than it did before its table's plans were lost.
-func cityAfterARepair(t *testing.T, made, known []Schema, inFooter func(Layout) map[int]bool) error {
-	lost := stored(t, Layout{Extra: true}, made...)
-	again, err := Evolve(Layout{Version: lost.Version, Typed: lost.Typed, Extra: true, IsJSON: inFooter(lost)}, known)
+func cityAfterARepair(t *testing.T, made, known []shred.Schema, inFooter func(shred.Layout) map[int]bool) error {
+	lost := stored(t, shred.Layout{Extra: true}, made...)
+	again, err := evolve.Evolve(shred.Layout{Version: lost.Version, Typed: lost.Typed, Extra: true, IsJSON: inFooter(lost)}, known)
 	check(t, err)
 	for _, p := range again.Plans {
-		was := lost.Plans[slices.IndexFunc(lost.Plans, func(old Plan) bool { return old.SchemaID == p.SchemaID })]
+		was := lost.Plans[slices.IndexFunc(lost.Plans, func(old shred.Plan) bool { return old.SchemaID == p.SchemaID })]
 		if got, want := p.Root.Fields[0].Column, was.Root.Fields[0].Column; got != want {
 			return fmt.Errorf("version %d fills column %d, and filled %d", p.SchemaID, got, want)
 		}
@@ -331,8 +334,8 @@ func TestALayoutWithoutPlansTellsTextFromJSONText(t *testing.T) {
 		deleted, kept := object(1, cities[0]), object(2, cities[1])
 		deleted.NamedOnly = true
 		// The deleted version came first, unless it was gone before the first fold.
-		for _, made := range [][]Schema{{deleted, kept}, {kept, deleted}} {
-			if err := cityAfterARepair(t, made, []Schema{kept, deleted}, func(Layout) map[int]bool { return nil }); err != nil {
+		for _, made := range [][]shred.Schema{{deleted, kept}, {kept, deleted}} {
+			if err := cityAfterARepair(t, made, []shred.Schema{kept, deleted}, func(shred.Layout) map[int]bool { return nil }); err != nil {
 				t.Errorf("%s, then %s: %v", cities[0], cities[1], err)
 			}
 		}
@@ -342,5 +345,5 @@ func TestALayoutWithoutPlansTellsTextFromJSONText(t *testing.T) {
 // A schema from outside the topic's subject is not known again until an event names it.
 func TestALayoutWithoutPlansTellsTextFromJSONTextWithoutTheEarlierSchema(t *testing.T) {
 	kept := object(2, cityAsJSON)
-	check(t, cityAfterARepair(t, []Schema{object(1, cityAsText), kept}, []Schema{kept}, Layout.TextKinds))
+	check(t, cityAfterARepair(t, []shred.Schema{object(1, cityAsText), kept}, []shred.Schema{kept}, evolve.TextKinds))
 }

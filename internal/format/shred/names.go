@@ -19,7 +19,7 @@ import (
 // sum(price) of 5 and 5.5 is then 5. See journal/column-names.md.
 
 // A Claim tells which column is to have the name of a field that has several, or whose column
-// has another name in the files. See claim.go.
+// has another name in the files. See evolve/claim.go.
 type Claim struct {
 	Parent int    `json:"parent,omitempty"` // the id of the struct, or 0
 	Name   string `json:"name"`
@@ -42,14 +42,14 @@ type Claim struct {
 type doubt uint8
 
 const (
-	noDoubt     doubt = iota
-	doubtField        // some rows have a member that may be the field, or may not
-	doubtType         // it is no text, and only text holds all that it has been
-	doubtBranch       // it is a union, with no branch for a type that it has had
+	NoDoubt     doubt = iota
+	DoubtField        // some rows have a member that may be the field, or may not
+	DoubtType         // it is no text, and only text holds all that it has been
+	DoubtBranch       // it is a union, with no branch for a type that it has had
 )
 
-// isWithheld reports whether c's name is away whatever the table's rows are.
-func (c Claim) isWithheld() bool { return c.RenamedTo != "" || c.Doubt != noDoubt }
+// IsWithheld reports whether c's name is away whatever the table's rows are.
+func (c Claim) IsWithheld() bool { return c.RenamedTo != "" || c.Doubt != NoDoubt }
 
 // A Gain lists columns that may lack values in rows which were last shredded before the Layout of some version.
 type Gain struct {
@@ -129,7 +129,7 @@ func (l Layout) Naming(p Progress) Naming {
 
 // Shown returns l's typed columns under the names that engines are to see, and the names that are away.
 func (l Layout) Shown(n Naming) ([]column.Column, []Absence) {
-	v := &view{keeps: n.Keeps, claims: map[int][]Claim{}, pending: map[int]int{}, lacking: setOf(l.Lacking), retired: setOf(l.Retired), paths: map[string]bool{}}
+	v := &view{keeps: n.Keeps, claims: map[int][]Claim{}, pending: map[int]int{}, lacking: SetOf(l.Lacking), retired: SetOf(l.Retired), paths: map[string]bool{}}
 	for _, g := range l.Gains[max(len(l.Gains)-n.Pending, 0):] {
 		for _, id := range g.Columns {
 			v.pending[id] = g.Version
@@ -138,7 +138,7 @@ func (l Layout) Shown(n Naming) ([]column.Column, []Absence) {
 	for _, c := range l.Claims {
 		v.claims[c.Parent] = append(v.claims[c.Parent], c)
 	}
-	notePaths(v.paths, l.Typed, "")
+	NotePaths(v.paths, l.Typed, "")
 	// A struct that takes another name brings its members along, and "a.b" may be a field's name too.
 	shown, renamed := column.Distinct(v.members(l.Typed, 0, ""))
 	for _, name := range renamed {
@@ -228,7 +228,7 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 	claimed := map[string]int{} // by the name in one case: the column that has it, or 0
 	// The struct may be shown under another name than it has in the files, so its members' paths are noted again.
 	for _, c := range columns {
-		isFree := slices.ContainsFunc(v.claims[parentID], func(claim Claim) bool { return claim.Column == c.ID && !claim.isWithheld() })
+		isFree := slices.ContainsFunc(v.claims[parentID], func(claim Claim) bool { return claim.Column == c.ID && !claim.IsWithheld() })
 		v.paths[column.FoldCase(dotted(path, c.Name))] = !isFree
 	}
 	for _, c := range v.claims[parentID] {
@@ -297,14 +297,14 @@ func whereToLook(shown []column.Column, ids []int, path string) string {
 	return "; look for its values in " + strings.Join(names, ", ")
 }
 
-// reason returns why c isWithheld.
+// reason returns why c IsWithheld.
 func (c Claim) reason(path string) string {
 	switch {
 	case c.RenamedTo != "":
 		return fmt.Sprintf(reasonRenamed, dotted(path, c.RenamedTo))
-	case c.Doubt == doubtType:
+	case c.Doubt == DoubtType:
 		return reasonType
-	case c.Doubt == doubtBranch:
+	case c.Doubt == DoubtBranch:
 		return reasonBranch
 	}
 	return reasonField
@@ -313,14 +313,14 @@ func (c Claim) reason(path string) string {
 // grant adds a Claim's columns to names, and returns the one that has its name, or 0.
 func (v *view) grant(c Claim, names map[int]string, path string) (holder int) {
 	flaw := v.flaw(c.Column)
-	if flaw == "" && !c.isWithheld() {
+	if flaw == "" && !c.IsWithheld() {
 		names[c.Column] = c.Name
 		return c.Column
 	}
 	if c.Column != 0 && flaw != "" {
 		names[c.Column] = v.makeUp(path, c.Name+column.IncompleteSuffix)
 	}
-	if c.isWithheld() {
+	if c.IsWithheld() {
 		flaw = c.reason(path)
 	}
 	if v.keeps && flaw == reasonBackfill && v.pending[c.Column] == c.Since && v.flaw(c.Was) == "" {
@@ -370,12 +370,12 @@ func SafeName(name string, id int) string {
 	return fmt.Sprint(strings.TrimLeft(name, "_$"), "_", id)
 }
 
-// addGain notes that some members of structs are complete only from a version on. It changes no slice that l had.
-func (l *Layout) addGain(version int, ids []int) {
+// AddGain notes that some members of structs are complete only from a version on. It changes no slice that l had.
+func (l *Layout) AddGain(version int, ids []int) {
 	if len(ids) == 0 {
 		return
 	}
-	moved := setOf(ids)
+	moved := SetOf(ids)
 	var gains []Gain
 	for _, g := range l.Gains {
 		if g.Version == version {
@@ -387,11 +387,12 @@ func (l *Layout) addGain(version int, ids []int) {
 			gains = append(gains, g)
 		}
 	}
-	l.Gains = append(gains, Gain{version, sortedSet(ids)})
+	l.Gains = append(gains, Gain{version, SortedSet(ids)})
 	slices.SortFunc(l.Gains, func(a, b Gain) int { return a.Version - b.Version })
 }
 
-func setOf(ids []int) map[int]bool {
+// SetOf returns ids as a set.
+func SetOf(ids []int) map[int]bool {
 	set := make(map[int]bool, len(ids))
 	for _, id := range ids {
 		set[id] = true
@@ -399,12 +400,13 @@ func setOf(ids []int) map[int]bool {
 	return set
 }
 
-func sortedSet[T cmp.Ordered](items []T) []T {
+// SortedSet returns items in order, each once.
+func SortedSet[T cmp.Ordered](items []T) []T {
 	return slices.Compact(slices.Sorted(slices.Values(items)))
 }
 
-// memberOf returns the id of the member of a struct that n is, or is an element, key or value of.
-func memberOf(n *column.Node) int {
+// MemberOf returns the id of the member of a struct that n is, or is an element, key or value of.
+func MemberOf(n *column.Node) int {
 	for n.Parent.Kind != column.Struct {
 		n = n.Parent
 	}

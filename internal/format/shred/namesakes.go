@@ -30,7 +30,7 @@ func (l Layout) madeUpNames(tree *column.Tree) map[int]string {
 	var visit func([]column.Column)
 	visit = func(columns []column.Column) {
 		for _, c := range columns {
-			if n := tree.Node(c.ID); n != nil && !sameInSQL(n.Name, c.Name) {
+			if n := tree.Node(c.ID); n != nil && !SameInSQL(n.Name, c.Name) {
 				names[c.ID] = c.Name
 			}
 			visit(c.Children)
@@ -48,7 +48,7 @@ func (l Layout) madeUpNames(tree *column.Tree) map[int]string {
 func (f *field) noteNamesakes(madeUp map[int]string) {
 	for _, child := range f.children {
 		child.noteNamesakes(madeUp)
-		if (child.borrowed || child.Adopted) && f.Kind == column.Struct {
+		if (child.Borrowed || child.Adopted) && f.Kind == column.Struct {
 			if f.respelled == nil {
 				f.respelled = map[string]*field{}
 			}

@@ -36,7 +36,7 @@ func (f *field) addNull(rep uint8) {
 
 func (f *field) addZero(rep uint8) {
 	switch {
-	case f.Wire == wireEmpty:
+	case f.Wire == WireEmpty:
 		f.vector.AddNumber(rep, 1)
 	case f.node.HoldsBytes:
 		var zeros [16]byte

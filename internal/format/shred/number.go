@@ -9,8 +9,8 @@ import (
 // maxDecimals is more decimals than opShortest and opRounded can spell.
 const maxDecimals = 32
 
-// exactDigits is how many decimal digits always survive a double.
-const exactDigits = 15
+// ExactDigits is how many decimal digits always survive a double.
+const ExactDigits = 15
 
 var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15}
 
@@ -101,7 +101,7 @@ func (n *number) double() (f float64, code op, decimals int, ok bool) {
 	if n.decimals > 0 && n.text[len(n.text)-1] == '0' {
 		decimals = n.decimals
 	}
-	if n.digits <= exactDigits && !n.exponent {
+	if n.digits <= ExactDigits && !n.exponent {
 		// Both operands are exact, so the quotient is correctly rounded.
 		if f = float64(n.mantissa) / powersOfTen[n.decimals]; n.text[0] == '-' {
 			f = -f
@@ -122,7 +122,7 @@ func (n *number) double() (f float64, code op, decimals int, ok bool) {
 
 // roundsTo reports whether n is an integer that f, its double, does not keep.
 func (n *number) roundsTo(f float64) bool {
-	if n.decimals > 0 || n.exponent || n.digits <= exactDigits {
+	if n.decimals > 0 || n.exponent || n.digits <= ExactDigits {
 		return false
 	}
 	if v, _, fits := n.integer(); fits {

@@ -18,61 +18,6 @@ import (
 // Giving the name to the schema's type at once is simpler. But that would round the ids in a long
 // for a schema that calls them numbers, and rewrite every table whose schema says "integer".
 
-// noteAllowed sets Allows in l's plans from the given one on. It changes no plan that l had.
-func (l *Layout) noteAllowed(first int, schemas map[int]Schema) {
-	guessed := map[int]bool{}
-	if l.Inferred != nil {
-		l.Inferred.each(func(f *Field) { guessed[f.Column] = true })
-	}
-	l.Plans = slices.Clone(l.Plans)
-	bytesLeft := maxRelatedBytes
-	for i := len(l.Plans) - 1; i >= first && bytesLeft > 0; i-- {
-		p := &l.Plans[i]
-		s := schemas[p.SchemaID]
-		if p.Type != JSON || s.Type != JSON || !s.isParsable() {
-			continue
-		}
-		bytesLeft -= s.textBytes()
-		if parsed, err := parseJSONSchema(s); err == nil {
-			p.Root = p.Root.clone()
-			p.Root.allow(parsed[0].Root, guessed)
-		}
-	}
-}
-
-// allow compares f and all under it with what their schema declares.
-func (f *Field) allow(declared *Field, guessed map[int]bool) {
-	f.Adopted = false
-	f.Decimals = declared.Decimals // an earlier release's plan lacks it
-	isAny := declared.Wire == wireText
-	isOtherNumber := isNumber(f.Kind) && isNumber(declared.Kind) && f.Kind != declared.Kind
-	switch {
-	case declared.Allows != "":
-		f.Allows = declared.Allows
-	case isOtherNumber:
-		f.Allows = declared.Kind
-	case !guessed[f.Column]:
-	case isAny || declared.OrNumber || jsonTypeOf(f.Kind) != jsonTypeOf(declared.Kind):
-		f.Allows = column.String
-	}
-	for _, child := range f.Fields {
-		// Each is adopted until its declaration is found.
-		child.Adopted = guessed[child.Column]
-		child.each(func(under *Field) { under.Adopted = guessed[under.Column] })
-		if isAny {
-			child.allow(declared, guessed)
-		}
-		// An object may have been taken for a map, or a map for a struct.
-		for i, theirs := range declared.Fields {
-			isKey := declared.Kind == column.Map && i == 0
-			bothNamed := f.Kind == column.Struct && declared.Kind == column.Struct
-			if !isKey && (!bothNamed || theirs.Name == child.Name) {
-				child.allow(theirs, guessed)
-			}
-		}
-	}
-}
-
 // allows reports whether f's schema allows a JSON value that its column cannot hold.
 func (f *Field) allows(value []byte) bool {
 	if f.Allows == "" || f.Allows == column.String {
@@ -96,8 +41,8 @@ func (l Layout) guessedIDs() map[int]bool {
 	if l.Inferred == nil {
 		return ids
 	}
-	l.Inferred.each(func(f *Field) {
-		if leaf := f.leaf(); leaf.Kind == column.Long && isIDName(f.Name) {
+	l.Inferred.Each(func(f *Field) {
+		if leaf := f.leaf(); leaf.Kind == column.Long && IsIDName(f.Name) {
 			ids[leaf.Column] = true
 		}
 	})
@@ -105,7 +50,7 @@ func (l Layout) guessedIDs() map[int]bool {
 }
 
 // narrowedColumns returns the longs that are filled in place of a double which has been outgrown.
-func (l Layout) narrowedColumns(members *jsonMembers) map[int]bool {
+func (l Layout) narrowedColumns(members *JSONMembers) map[int]bool {
 	narrowed := map[int]bool{}
 	if len(l.Drifted) == 0 {
 		return narrowed
@@ -113,7 +58,7 @@ func (l Layout) narrowedColumns(members *jsonMembers) map[int]bool {
 	isOutgrown := func(f *Field) bool {
 		return f.leaf().Kind == column.Double && slices.Contains(l.Drifted, f.leaf().Column)
 	}
-	for _, columns := range members.columns {
+	for _, columns := range members.Columns {
 		if !slices.ContainsFunc(columns, isOutgrown) {
 			continue
 		}
@@ -148,10 +93,11 @@ func (f *field) isReshapedAs(echo *field) bool {
 	for f.repeated && f.Kind == echo.Kind {
 		f, echo = f.children[len(f.children)-1], echo.children[len(echo.children)-1]
 	}
-	return areObjectAndMap(f.Kind, echo.Kind) && echo.Wire != wireUnion
+	return AreObjectAndMap(f.Kind, echo.Kind) && echo.Wire != WireUnion
 }
 
-func areObjectAndMap(a, b column.Kind) bool {
+// AreObjectAndMap reports whether one kind is a struct, and the other a map.
+func AreObjectAndMap(a, b column.Kind) bool {
 	return a == column.Struct && b == column.Map || a == column.Map && b == column.Struct
 }
 
@@ -159,7 +105,7 @@ func (f *field) isID() bool {
 	for f.parent != nil && f.parent.Kind != column.Struct { // an element goes by the name of its list
 		f = f.parent
 	}
-	return isIDName(f.Name)
+	return IsIDName(f.Name)
 }
 
 // HasOutgrown reports whether some value needs its field's name on another column.
@@ -185,21 +131,4 @@ func (l Layout) Outgrow(v *Survey) Layout {
 		}
 	}
 	return l
-}
-
-// onlyNumbers returns the long columns for which every schema that fills them allows numbers, and nothing else.
-func (l Layout) onlyNumbers() map[int]bool {
-	numbers, others := map[int]bool{}, map[int]bool{}
-	for _, p := range l.Plans {
-		p.Root.each(func(f *Field) {
-			switch f.Allows {
-			case column.Double:
-				numbers[f.Column] = true
-			case column.String:
-				others[f.Column] = true
-			}
-		})
-	}
-	maps.DeleteFunc(numbers, func(id int, _ bool) bool { return others[id] })
-	return numbers
 }

@@ -12,12 +12,12 @@ import (
 // much alike, and pack to about a tenth. They stay packed in a Layout, so that one takes no more memory
 // than its limit has counted, and only whoever shreds or relates under it unpacks them.
 
-// maxUnpackedBytes bounds the work of unpacking, which each new Shredder does.
-const maxUnpackedBytes = 1 << 20
+// MaxUnpackedBytes bounds the work of unpacking, which each new Shredder does.
+const MaxUnpackedBytes = 1 << 20
 
 // Packed returns l with its Fills in PackedFills, and whether they are few enough for that.
 func (l Layout) Packed() (_ Layout, ok bool) {
-	packed, ok := pack(l.Fills)
+	packed, ok := Pack(l.Fills)
 	if !ok {
 		return l, false
 	}
@@ -26,13 +26,13 @@ func (l Layout) Packed() (_ Layout, ok bool) {
 	return l, true
 }
 
-// unpacked reverses Packed. If it fails, it returns l.
-func (l Layout) unpacked() (Layout, error) {
+// Unpacked reverses Packed. If it fails, it returns l.
+func (l Layout) Unpacked() (Layout, error) {
 	if len(l.PackedFills) == 0 {
 		return l, nil
 	}
 	var fills []Fill
-	if err := unpack(l.PackedFills, &fills); err != nil {
+	if err := Unpack(l.PackedFills, &fills); err != nil {
 		return l, fmt.Errorf("the layout's fills are malformed: %w", err)
 	}
 	l.Fills = fills
@@ -40,10 +40,10 @@ func (l Layout) unpacked() (Layout, error) {
 	return l, nil
 }
 
-// pack returns v as JSON, compressed with DEFLATE.
-func pack(v any) (_ []byte, ok bool) {
+// Pack returns v as JSON, compressed with DEFLATE.
+func Pack(v any) (_ []byte, ok bool) {
 	text, err := json.Marshal(v)
-	if err != nil || len(text) > maxUnpackedBytes {
+	if err != nil || len(text) > MaxUnpackedBytes {
 		return nil, false
 	}
 	// None of this can fail, with a valid level and into memory.
@@ -54,6 +54,7 @@ func pack(v any) (_ []byte, ok bool) {
 	return packed.Bytes(), true
 }
 
-func unpack(packed []byte, v any) error {
-	return json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxUnpackedBytes)).Decode(v)
+// Unpack reverses Pack.
+func Unpack(packed []byte, v any) error {
+	return json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), MaxUnpackedBytes)).Decode(v)
 }

@@ -10,11 +10,11 @@ import (
 
 func wireTypeOf(f *Field) protowire.Type {
 	switch f.Wire {
-	case wireVarint, wireUint32, wireZigzag, wireEnum:
+	case WireVarint, WireUint32, WireZigzag, WireEnum:
 		return protowire.VarintType
-	case wireFixed32:
+	case WireFixed32:
 		return protowire.Fixed32Type
-	case wireFixed64:
+	case WireFixed64:
 		return protowire.Fixed64Type
 	}
 	return protowire.BytesType
@@ -42,7 +42,7 @@ func (s *Shredder) message(f *field, rep uint8) {
 	for s.usualFields(f, instance, rep); s.at < len(s.in); s.usualFields(f, instance, rep) {
 		number, wireType := s.tag(f)
 		child := f.numbered(number)
-		if child != nil && child.Wire == wireSpare && child.Spare.takes(wireType) {
+		if child != nil && child.Wire == WireSpare && child.Spare.takes(wireType) {
 			s.protobufAsJSON(s.placeOf(f), child.Spare, wireType, 0)
 			continue
 		}
@@ -145,7 +145,7 @@ func (f *field) numbered(number protowire.Number) *field {
 
 // accepts allows a list to be packed or not, as parsers must.
 func (f *field) accepts(wireType protowire.Type) bool {
-	if f.Wire == wireSpare {
+	if f.Wire == WireSpare {
 		return false
 	}
 	return wireType == f.wireType || f.Kind == column.List && wireType == f.children[0].wireType
@@ -182,14 +182,14 @@ func (s *Shredder) endField(f *field, instance uint64, start int, rep uint8) {
 		f.addNull(rep)
 	case f.Default != nil && f.Implicit:
 		s.declaredDefault(f, rep)
-	case f.repeated && (!f.borrowed || f.defaulted):
+	case f.repeated && (!f.Borrowed || f.defaulted):
 		f.addLevels(rep, f.node.Def)
 	case f.Implicit && f.Kind == column.Struct: // a map's value
 		s.message(f, rep)
 	case f.Implicit && f.Kind == column.String && f.isMessageInOneColumn(): // likewise
 		s.messageAsText(f, rep, s.at, nil)
 	case f.Implicit:
-		if f.Wire != wireEnum || !s.addSymbol(f, rep, 0) {
+		if f.Wire != WireEnum || !s.addSymbol(f, rep, 0) {
 			f.addZero(rep)
 		}
 		s.emit(opSkip, f, s.at, s.at)
@@ -263,7 +263,7 @@ func (s *Shredder) protobufValue(f *field, rep uint8) {
 		defer s.keepIfRounded(f, len(f.vector.Numbers))
 	}
 	switch {
-	case f.Wire == wireNatural:
+	case f.Wire == WireNatural:
 		outer := s.enter(f)
 		s.message(f, rep)
 		s.leave(outer)

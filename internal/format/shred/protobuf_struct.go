@@ -23,7 +23,7 @@ const (
 	valueList
 )
 
-var structForms = map[wire]recoding{wireStruct: recodeStruct, wireValue: recodeValue, wireList: recodeList}
+var structForms = map[Wire]recoding{WireStruct: recodeStruct, WireValue: recodeValue, WireList: recodeList}
 
 // structMessage adds the message b, which with its length is at in[start:s.at].
 func (s *Shredder) structMessage(f *field, rep uint8, start int, b []byte) {

@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"context"
@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
 	"pgregory.net/rapid"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 var protobufExamples = []example{
@@ -29,11 +31,11 @@ var protobufExamples = []example{
 
 	{"the wrong wire type", "\x0a\x00\x10\x01", "id: the wrong wire type", row{"count": int64(1)}},
 	{"not UTF-8", "\x1a\x01\xff\x08\x07", "name: not valid UTF-8", row{"name": nil, "id": int64(7)}},
-	{"cut short", "\x08\x07\x52\x09\x12", "place: " + cutShort, row{"id": int64(7), "count": nil}},
+	{"cut short", "\x08\x07\x52\x09\x12", "place: " + shred.CutShort, row{"id": int64(7), "count": nil}},
 }
 
 func TestProtobufExamples(t *testing.T) {
-	tb := newTable(t, schemaFile(t, 1, Protobuf, "all.proto"))
+	tb := newTable(t, schemaFile(t, 1, shred.Protobuf, "all.proto"))
 	for _, e := range protobufExamples {
 		e.value = string(frame(1, 0)) + e.value
 		e.run(t, tb)
@@ -41,11 +43,11 @@ func TestProtobufExamples(t *testing.T) {
 }
 
 func TestMessageIndexChoosesTheMessage(t *testing.T) {
-	tb := newTable(t, Schema{ID: 1, Type: Protobuf, Text: `syntax = "proto3"; import "money.proto";
+	tb := newTable(t, shred.Schema{ID: 1, Type: shred.Protobuf, Text: `syntax = "proto3"; import "money.proto";
 		message A { int32 a = 1; }
 		message Part { int32 p = 1; }
 		message B { Part part = 1; message C { shop.Money c = 1; } }`,
-		References: []Reference{{"money.proto", `syntax = "proto3"; package shop; message Money { int64 cents = 1; }`}}})
+		References: []shred.Reference{{"money.proto", `syntax = "proto3"; package shop; message Money { int64 cents = 1; }`}}})
 	for _, e := range []example{
 		{"the short form", "\x00\x08\x01", "typed", row{"a": int64(1), "part": nil}},
 		{"the long form", "\x02\x00\x08\x01", "typed", row{"a": int64(1)}},
@@ -60,7 +62,7 @@ func TestMessageIndexChoosesTheMessage(t *testing.T) {
 
 // Clients disagree on the number of such a message, so any guess could be wrong.
 func TestMessageNestedBesideAMapIsKeptWhole(t *testing.T) {
-	tb := newTable(t, Schema{ID: 1, Type: Protobuf, Text: `syntax = "proto3";
+	tb := newTable(t, shred.Schema{ID: 1, Type: shred.Protobuf, Text: `syntax = "proto3";
 		message Z { map<string, int32> m = 1; message A { int32 a = 1; message C { int32 c = 1; } } message B { int32 b = 1; } }`})
 	for _, index := range []string{"\x04\x00\x02", "\x04\x00\x04", "\x06\x00\x02\x00"} {
 		example{"nested", string(frame(1)) + index + "\x08\x01", "the message index names no message that has columns", nil}.run(t, tb)
@@ -127,7 +129,7 @@ func protobufColumn(d protoreflect.FieldDescriptor, v protoreflect.Value) any {
 	return v.Interface()
 }
 
-func agreeOnProtobuf(t failer, tb *table, d protoreflect.MessageDescriptor, body []byte) Row {
+func agreeOnProtobuf(t failer, tb *table, d protoreflect.MessageDescriptor, body []byte) shred.Row {
 	result, columns := tb.shred(t, append(frame(1, 0), body...))
 	if m := dynamicpb.NewMessage(d); result.Unfit == nil && proto.Unmarshal(body, m) == nil {
 		wantColumns(t, body, columns, protobufColumns(m))
@@ -142,7 +144,7 @@ func fillMessage(t *rapid.T, m protoreflect.Message) {
 		for range rapid.IntRange(0, 2).Draw(t, string(d.Name())) {
 			switch {
 			case m.Descriptor().Name() == "Timestamp" && i == 0:
-				m.Set(d, protoreflect.ValueOf(rapid.Int64Range(minTimestampSeconds, maxTimestampSeconds).Draw(t, "seconds")))
+				m.Set(d, protoreflect.ValueOf(rapid.Int64Range(shred.MinTimestampSeconds, shred.MaxTimestampSeconds).Draw(t, "seconds")))
 			case m.Descriptor().Name() == "Timestamp":
 				m.Set(d, protoreflect.ValueOf(rapid.Int32Range(0, 1e9-1).Draw(t, "nanos")))
 			case d.IsMap():
@@ -174,7 +176,7 @@ func drawValue(t *rapid.T, zero protoreflect.Value) protoreflect.Value {
 }
 
 func TestProtobufIsTypedAndAgreesWithAnotherDecoder(t *testing.T) {
-	tb, d := newTable(t, schemaFile(t, 1, Protobuf, "all.proto")), allMessage(t)
+	tb, d := newTable(t, schemaFile(t, 1, shred.Protobuf, "all.proto")), allMessage(t)
 	rapid.Check(t, func(t *rapid.T) {
 		var joined []byte
 		for range 2 {
@@ -193,7 +195,7 @@ func TestProtobufIsTypedAndAgreesWithAnotherDecoder(t *testing.T) {
 }
 
 func FuzzProtobuf(f *testing.F) {
-	tb, d := newTable(f, schemaFile(f, 1, Protobuf, "all.proto")), allMessage(f)
+	tb, d := newTable(f, schemaFile(f, 1, shred.Protobuf, "all.proto")), allMessage(f)
 	for _, e := range protobufExamples {
 		f.Add([]byte(e.value))
 	}

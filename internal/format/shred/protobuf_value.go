@@ -30,21 +30,21 @@ func (s *Shredder) protobufNumber(f *field, rep uint8) {
 	case s.declines && !f.holdsVarint(n) && f.borrowedAncestor() != nil:
 		s.reject(f, rep, "too large")
 		return
-	case f.Wire == wireEnum && s.addSymbol(f, rep, int32(n)):
+	case f.Wire == WireEnum && s.addSymbol(f, rep, int32(n)):
 		s.emit(opVarintEnum, f, start, s.at)
 		s.argument(uint32(f.Enum))
 		s.require(s.shortest(start) && uint64(int32(n)) == raw)
 		return
-	case f.Wire == wireEnum: // from a newer schema, so it is not an error
+	case f.Wire == WireEnum: // from a newer schema, so it is not an error
 		f.vector.AddBytes(rep, s.foreignSymbol(f, int32(n)))
 		s.emit(opSkip, f, start, start)
 		return
-	case f.Wire == wireZigzag:
+	case f.Wire == WireZigzag:
 		if f.Kind == column.Int {
 			n = uint64(uint32(n))
 		}
 		n, code = uint64(protowire.DecodeZigZag(n)), opZigzag
-	case f.Wire == wireUint32:
+	case f.Wire == WireUint32:
 		n = uint64(uint32(n))
 	case f.Kind == column.Int:
 		n = uint64(int32(n))
@@ -62,9 +62,9 @@ func (f *field) holdsVarint(n uint64) bool {
 	switch {
 	case f.Kind == column.Boolean:
 		return n <= 1
-	case f.Wire == wireUint32, f.Wire == wireZigzag && f.Kind == column.Int:
+	case f.Wire == WireUint32, f.Wire == WireZigzag && f.Kind == column.Int:
 		return n == uint64(uint32(n))
-	case f.Wire == wireEnum, f.Kind == column.Int:
+	case f.Wire == WireEnum, f.Kind == column.Int:
 		return n == uint64(int32(n))
 	}
 	return true
@@ -77,7 +77,7 @@ func (s *Shredder) protobufBytes(f *field, rep uint8) {
 	switch b := s.bytes(f, size); {
 	case s.broken:
 		f.addNull(rep)
-	case f.Wire == wireEmpty:
+	case f.Wire == WireEmpty:
 		f.vector.AddNumber(rep, 1)
 		s.emit(opSkip, f, start, start)
 		if len(b) > 0 && s.extra.column != nil { // all its fields are unknown
@@ -86,7 +86,7 @@ func (s *Shredder) protobufBytes(f *field, rep uint8) {
 			s.message(f, rep)
 			s.leave(outer)
 		}
-	case f.Wire == wireTimestamp:
+	case f.Wire == WireTimestamp:
 		s.timestampMessage(f, rep, start, b)
 	case f.isMessageInOneColumn():
 		s.messageAsText(f, rep, start, b)
@@ -99,7 +99,7 @@ func (s *Shredder) protobufBytes(f *field, rep uint8) {
 // isMessageInOneColumn reports whether f is one of the wellKnownMessages.
 func (f *Field) isMessageInOneColumn() bool {
 	switch f.Wire {
-	case wireTimestamp, wireDecimalMessage, wireStruct, wireValue, wireList:
+	case WireTimestamp, WireDecimalMessage, WireStruct, WireValue, WireList:
 		return true
 	}
 	return false
@@ -107,7 +107,7 @@ func (f *Field) isMessageInOneColumn() bool {
 
 // messageAsText adds such a message b, which with its length is at in[start:s.at].
 func (s *Shredder) messageAsText(f *field, rep uint8, start int, b []byte) {
-	if f.Wire == wireDecimalMessage {
+	if f.Wire == WireDecimalMessage {
 		s.decimalMessage(f, rep, s.at-len(b))
 	} else {
 		s.structMessage(f, rep, start, b)

@@ -2,50 +2,16 @@ package shred
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
 // A Protobuf row shows what generated code of the latest version would. That goes beyond the bytes in three
 // ways: a later field has its zero (see Relate), a declared default stands for an absent field, and a later symbol has its name.
-
-// encodeDefault returns the default that a proto2 field declares, as it would be on the wire after its tag.
-func encodeDefault(d protoreflect.FieldDescriptor) []byte {
-	switch v := d.Default(); d.Kind() {
-	case protoreflect.BoolKind:
-		return protowire.AppendVarint(nil, protowire.EncodeBool(v.Bool()))
-	case protoreflect.EnumKind:
-		return protowire.AppendVarint(nil, uint64(v.Enum()))
-	case protoreflect.Int32Kind, protoreflect.Int64Kind:
-		return protowire.AppendVarint(nil, uint64(v.Int()))
-	case protoreflect.Uint32Kind, protoreflect.Uint64Kind:
-		return protowire.AppendVarint(nil, v.Uint())
-	case protoreflect.Sint32Kind, protoreflect.Sint64Kind:
-		return protowire.AppendVarint(nil, protowire.EncodeZigZag(v.Int()))
-	case protoreflect.Sfixed32Kind:
-		return protowire.AppendFixed32(nil, uint32(v.Int()))
-	case protoreflect.Fixed32Kind:
-		return protowire.AppendFixed32(nil, uint32(v.Uint()))
-	case protoreflect.FloatKind:
-		return protowire.AppendFixed32(nil, math.Float32bits(float32(v.Float())))
-	case protoreflect.Sfixed64Kind:
-		return protowire.AppendFixed64(nil, uint64(v.Int()))
-	case protoreflect.Fixed64Kind:
-		return protowire.AppendFixed64(nil, v.Uint())
-	case protoreflect.DoubleKind:
-		return protowire.AppendFixed64(nil, math.Float64bits(v.Float()))
-	case protoreflect.StringKind:
-		return protowire.AppendString(nil, v.String())
-	default:
-		return protowire.AppendBytes(nil, v.Bytes())
-	}
-}
 
 // declaredDefault gives an absent field its Default, which the shape skips.
 func (s *Shredder) declaredDefault(f *field, rep uint8) {
@@ -74,10 +40,10 @@ type numberedColumn struct {
 func enumsOf(plans []Plan) map[numberedColumn][]int {
 	enums := map[numberedColumn][]int{}
 	for _, p := range plans {
-		p.Root.each(func(f *Field) {
+		p.Root.Each(func(f *Field) {
 			key := numberedColumn{p.Name, f.Column, f.Number}
 			earlier := enums[key]
-			if p.Type == Protobuf && f.Wire == wireEnum && (earlier == nil || earlier[len(earlier)-1] != f.Enum) {
+			if p.Type == Protobuf && f.Wire == WireEnum && (earlier == nil || earlier[len(earlier)-1] != f.Enum) {
 				enums[key] = append(earlier, f.Enum)
 			}
 		})
@@ -85,9 +51,9 @@ func enumsOf(plans []Plan) map[numberedColumn][]int {
 	return enums
 }
 
-// withNewSymbols returns the columns of enums for which l names a number that old does not. Older rows may
+// WithNewSymbols returns the columns of enums for which l names a number that old does not. Older rows may
 // have digits there. Each of those has leftovers: see foreignSymbol.
-func (l Layout) withNewSymbols(old Layout) (ids []int) {
+func (l Layout) WithNewSymbols(old Layout) (ids []int) {
 	before := enumsOf(old.Plans)
 	for field, enums := range enumsOf(l.Plans) {
 		if len(before[field]) == 0 || len(enums) <= len(before[field]) {
@@ -128,7 +94,7 @@ func (s *Shredder) foreignSymbol(f *field, number int32) []byte {
 
 // asSymbol returns the text of f for a column. If f is an integer that is an enum there, that is the newest symbol of its number.
 func (s *Shredder) asSymbol(text []byte, f *field, columnID int) []byte {
-	if f.Kind == column.Boolean || f.Wire != wireVarint && f.Wire != wireUint32 {
+	if f.Kind == column.Boolean || f.Wire != WireVarint && f.Wire != WireUint32 {
 		return text
 	}
 	number, err := strconv.ParseInt(string(text), 10, 32)
@@ -145,8 +111,8 @@ func (s *Shredder) asSymbol(text []byte, f *field, columnID int) []byte {
 	return text
 }
 
-// namesMoreNumbers reports whether l has a further version of an enum into whose column integers were cast under old.
-func (l Layout) namesMoreNumbers(old Layout) bool {
+// NamesMoreNumbers reports whether l has a further version of an enum into whose column integers were cast under old.
+func (l Layout) NamesMoreNumbers(old Layout) bool {
 	before := enumsOf(old.Plans)
 	for key, enums := range enumsOf(l.Plans) {
 		if len(enums) > len(before[key]) && slices.ContainsFunc(old.Fills, func(f Fill) bool { return f.Cast && f.Column == key.column }) {
@@ -164,7 +130,7 @@ type numbering struct {
 
 func (n *numbering) add(f *Field) {
 	for _, child := range f.Fields {
-		if child.Wire == wireSpare {
+		if child.Wire == WireSpare {
 			continue
 		}
 		if n.under == nil {

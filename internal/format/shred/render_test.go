@@ -1,21 +1,22 @@
-package shred
+package shred_test
 
 import (
 	"bytes"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 func TestShapeOfAnotherVersionIsNotRendered(t *testing.T) {
-	tb := newTable(t, schemaFile(t, 1, JSON, "all.json"))
-	if _, ok := tb.renderer.Render(nil, []byte{shapeVersion + 1}); ok {
+	tb := newTable(t, schemaFile(t, 1, shred.JSON, "all.json"))
+	if _, ok := tb.renderer.Render(nil, []byte{shred.ShapeVersion + 1}); ok {
 		t.Error("rendered it")
 	}
 }
 
 func FuzzRender(f *testing.F) {
-	tb := newTable(f, schemaFile(f, 1, JSON, "all.json"), schemaFile(f, 2, Protobuf, "all.proto"))
+	tb := newTable(f, schemaFile(f, 1, shred.JSON, "all.json"), schemaFile(f, 2, shred.Protobuf, "all.proto"))
 	for _, e := range jsonExamples[:10] {
 		f.Add(bytes.Clone(tb.shredder.Shred([]byte(e.value)).Shape))
 	}

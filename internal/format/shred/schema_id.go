@@ -188,25 +188,19 @@ func (v *Survey) sight(name SchemaName, value, header []byte) {
 
 // NamesNewMessage reports whether a value that was seen names a message that l has no plan for.
 func (s *Sighted) NamesNewMessage(l Layout, schema Schema) bool {
-	return schema.Type == Protobuf && slices.ContainsFunc(s.samples, func(seen sample) bool {
-		return slices.ContainsFunc(seen.messages(), func(index []int) bool { return l.LacksMessage(schema.ID, index) })
-	})
+	return schema.Type == Protobuf && slices.ContainsFunc(s.Messages(), func(index []int) bool { return l.LacksMessage(schema.ID, index) })
 }
 
-// Try reports whether any of the values that were seen fits a schema, and returns that with the
-// Messages of those that do. Other binary values can begin as if they named one, and must not
-// give their table its columns.
-func (s *Sighted) Try(schema Schema) (_ Schema, fits bool) {
-	trial := schema
+// Messages returns the indexes of the Protobuf messages that the values may be.
+func (s *Sighted) Messages() (indexes [][]int) {
 	for _, seen := range s.samples {
-		if schema.Type == Protobuf {
-			trial.Messages = append(trial.Messages, seen.messages()...)
-		}
+		indexes = append(indexes, seen.messages()...)
 	}
-	layout, err := Evolve(Layout{Extra: true}, []Schema{trial})
-	if err != nil {
-		return schema, false
-	}
+	return indexes
+}
+
+// Fit is evolve.Try, given a layout with only that schema.
+func (s *Sighted) Fit(layout Layout, schema Schema) (_ Schema, fits bool) {
 	tree, err := column.NewTree(layout.Columns())
 	if err != nil {
 		return schema, false

@@ -21,6 +21,8 @@ const (
 	// each of its own bytes. That admits a list whose elements have 250 columns and four bytes.
 	entriesPerLeaf = 8
 	entriesPerByte = 64
+	// inferredEntriesPerByte takes the place of entriesPerByte for a value that has no schema.
+	inferredEntriesPerByte = 32
 )
 
 // A Shredder fills the typed columns of a table, a row at a time.
@@ -43,7 +45,7 @@ type Shredder struct {
 	plainObject *field
 	anyObject   *field // see compileObject
 	inferred    *field // for JSON objects, if plain is nil
-	members     *jsonMembers
+	members     *JSONMembers
 	echoes      map[int]*field // by column
 	borrower    *borrower      // nil if rows do not borrow: see borrow.go
 	declines    bool           // its plans have borrowed already, and what does not fit has a place to go
@@ -149,7 +151,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	if layout.Whole {
 		return s, nil
 	}
-	layout, err := layout.unpacked()
+	layout, err := layout.Unpacked()
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +166,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	s.foreign = layout.Foreign
 	s.foreignKeys = layout.ForeignKeys
 	s.misprints = layout.Misprints
-	s.members = newJSONMembers(layout)
+	s.members = NewJSONMembers(layout)
 	s.unnamed = unnamedColumns(layout, s.members)
 	s.madeUp = layout.madeUpNames(tree)
 	s.guessedIDs = layout.guessedIDs()

@@ -84,7 +84,7 @@ func (s *Shredder) addEnum(at slot, t *Field, number int32) int32 {
 func (s *Shredder) addFixed(at slot, t *Field) int32 {
 	start := s.at
 	size, form := 8, formFixed64
-	if t.Wire == wireFixed32 {
+	if t.Wire == WireFixed32 {
 		size, form = 4, formFixed32
 	}
 	var bytes [8]byte
@@ -144,14 +144,14 @@ func (s *Shredder) tooDeep(depth int) bool {
 func (s *Shredder) avroSpare(f *field) {
 	t := s.avroBranch(f.Spare)
 	// A null says no more than a missing member.
-	if !s.broken && t.Wire != wireNull {
+	if !s.broken && t.Wire != WireNull {
 		s.avroAsJSON(slot{s.placeOf(f.parent), f.key}, t, 0)
 	}
 }
 
 // avroBranch reads which branch a union has, and returns any other type as it is.
 func (s *Shredder) avroBranch(t *Field) *Field {
-	if t.Wire == wireUnion {
+	if t.Wire == WireUnion {
 		index := s.zigzag(nil)
 		if uint64(index) >= uint64(len(t.Fields)) {
 			s.stop(nil, "the union has no such branch")
@@ -169,21 +169,21 @@ func (s *Shredder) avroAsJSON(at slot, t *Field, depth int) {
 	}
 	start := s.at
 	switch t.Wire {
-	case wireNull:
+	case WireNull:
 		s.addWord(at, "null")
-	case wireVarint:
+	case WireVarint:
 		s.addWord(at, strconv.FormatBool(s.uvarint(nil) != 0))
-	case wireEnum:
+	case WireEnum:
 		s.addEnum(at, t, int32(s.zigzag(nil)))
-	case wireZigzag, wireMillis:
+	case WireZigzag, WireMillis:
 		s.scratch = strconv.AppendInt(s.scratch[:0], s.zigzag(nil), 10)
 		s.require(s.broken || s.shortest(start))
 		s.addScalar(at, formZigzag, start)
-	case wireFixed32, wireFixed64:
+	case WireFixed32, WireFixed64:
 		s.addFixed(at, t)
-	case wireFixed:
+	case WireFixed:
 		s.addText(at, t, s.bytes(nil, uint64(t.Size)), formGroup, formGroup, start)
-	case wireBytes:
+	case WireBytes:
 		if t.Rest {
 			s.addText(at, t, s.bytes(nil, uint64(len(s.in)-start)), formGroup, formGroup, start)
 			return
@@ -191,7 +191,7 @@ func (s *Shredder) avroAsJSON(at slot, t *Field, depth int) {
 		size := s.zigzag(nil)
 		s.require(s.broken || s.shortest(start))
 		s.addText(at, t, s.bytes(nil, uint64(size)), formZigzagText, formZigzagBytes, start)
-	case wireNatural:
+	case WireNatural:
 		s.avroContainerAsJSON(at, t, depth)
 	default:
 		s.stop(nil, cutShort)
@@ -284,7 +284,7 @@ func (s *Shredder) protobufValueAsJSON(at slot, t *Field, depth int) int32 {
 		object := s.addContainer(at, jsonObject)
 		s.protobufMessageAsJSON(object, t, depth)
 		return object
-	case t.Wire == wireFixed32 || t.Wire == wireFixed64:
+	case t.Wire == WireFixed32 || t.Wire == WireFixed64:
 		return s.addFixed(at, t)
 	}
 
@@ -292,13 +292,13 @@ func (s *Shredder) protobufValueAsJSON(at slot, t *Field, depth int) int32 {
 	s.require(s.broken || s.shortest(start))
 	form := formVarint
 	switch {
-	case t.Wire == wireBytes:
+	case t.Wire == WireBytes:
 		return s.addText(at, t, s.bytes(nil, n), formText, formBytes, start)
-	case t.Wire == wireEnum:
+	case t.Wire == WireEnum:
 		return s.addEnum(at, t, int32(n))
 	case t.Kind == column.Boolean:
 		return s.addWord(at, strconv.FormatBool(n != 0))
-	case t.Wire == wireZigzag:
+	case t.Wire == WireZigzag:
 		s.scratch = strconv.AppendInt(s.scratch[:0], protowire.DecodeZigZag(n), 10)
 		form = formZigzag
 	case t.Kind == column.Decimal:
@@ -352,6 +352,6 @@ func checkSpare(t *Field, records int) bool {
 			return false
 		}
 	}
-	known := t.Wire != wireNatural || t.Kind == column.Struct || t.Kind == column.List || t.Kind == column.Map
+	known := t.Wire != WireNatural || t.Kind == column.Struct || t.Kind == column.List || t.Kind == column.Map
 	return known
 }

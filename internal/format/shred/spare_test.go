@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"encoding/json"
@@ -12,6 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/dynamicpb"
 	"pgregory.net/rapid"
+
+	"github.com/tarnhq/tarn/internal/format/evolve"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 const (
@@ -37,10 +40,10 @@ func TestASpareFieldIsJSONInExtra(t *testing.T) {
 		{"within itself", "\x02\x00\x00\x00\x02\x02k\x04\x00\x06\x01\x00\x00\x00", "typed", row{
 			extra: `{"twigs":{"k":{"id":2,"ID":null,"_deleted":true,"stops":null,"twigs":{}}}}`}},
 		{"a padded length", "\x02\x02\x82\x00a\x00\x00\x00", "raw", row{extra: `{"ID":"a","twigs":{}}`}},
-		{"cut short", "\x02\x02\x08a", cutShort, row{"id": int64(1), extra: nil}},
-		{"too deep", strings.Repeat("\x02\x00\x00\x00\x02\x00", maxJSONDepth), "nested too deeply", row{extra: nil}},
+		{"cut short", "\x02\x02\x08a", shred.CutShort, row{"id": int64(1), extra: nil}},
+		{"too deep", strings.Repeat("\x02\x00\x00\x00\x02\x00", shred.MaxJSONDepth), "nested too deeply", row{extra: nil}},
 	}
-	tb := evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: avroTree})
+	tb := evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Text: avroTree})
 	for _, e := range avroExamples {
 		e.value = string(frame(1)) + e.value
 		e.run(t, tb)
@@ -57,40 +60,40 @@ func TestASpareFieldIsJSONInExtra(t *testing.T) {
 		{"the wrong wire type", "\x10\x02\x12\x00", "typed", row{extra: `{"ID":1,"2":[""]}`}},
 		{"twice", "\x10\x02\x10\x04", "raw", row{extra: `{"ID":2}`}},
 	}
-	tb = evolvedTable(t, Layout{Extra: true}, Schema{ID: 1, Type: Protobuf, Text: protobufTree})
+	tb = evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{ID: 1, Type: shred.Protobuf, Text: protobufTree})
 	for _, e := range protobufExamples {
 		e.value = string(frame(1, 0)) + e.value
 		e.run(t, tb)
 	}
 
-	tb = evolvedTable(t, Layout{Extra: true}, object(1, `"id":{"type":"integer"},"ID":{"type":"string"},"next":{"$ref":"#"}`))
+	tb = evolvedTable(t, shred.Layout{Extra: true}, object(1, `"id":{"type":"integer"},"ID":{"type":"string"},"next":{"$ref":"#"}`))
 	example{"JSON", `{"id":1,"ID":"x","next":{"id":2}}`, "typed", row{"id": int64(1), "next": `{"id":2}`, extra: `{"ID":"x"}`}}.run(t, tb)
 }
 
 func TestFieldsBeyondTheLimitAreSpareAndShallowOnesComeFirst(t *testing.T) {
 	var members []string
-	for i := range MaxFields + 200 {
+	for i := range evolve.MaxFields + 200 {
 		members = append(members, fmt.Sprintf(`{"name":"f%d","type":"int"}`, i))
 	}
 	wide := `{"name":"wide","type":{"type":"record","name":"W","fields":[` + strings.Join(members, ",") + `]}}`
-	tb := evolvedTable(t, Layout{Extra: true}, record(1, wide+`,{"name":"last","type":"int"}`))
+	tb := evolvedTable(t, shred.Layout{Extra: true}, record(1, wide+`,{"name":"last","type":"int"}`))
 
 	result, columns := tb.shred(t, frame(1, []byte(strings.Repeat("\x02", len(members)+1))...))
 	var left map[string]map[string]int
 	check(t, json.Unmarshal(result.Extra, &left))
-	if typed := len(columns["wide"].(row)); columns["last"] != int64(1) || typed != MaxFields-2 || typed+len(left["wide"]) != len(members) {
+	if typed := len(columns["wide"].(row)); columns["last"] != int64(1) || typed != evolve.MaxFields-2 || typed+len(left["wide"]) != len(members) {
 		t.Errorf("last is %v, %d fields have columns, and %d are in the extra", columns["last"], typed, len(left["wide"]))
 	}
 }
 
 // A reserved name makes every type spare.
 func TestAnyValueOfASpareFieldGivesBackItsBytes(t *testing.T) {
-	all := schemaFile(t, 1, Avro, "all.avsc").Text
-	avroTable := evolvedTable(t, Layout{Extra: true}, record(1, `{"name":"_file","type":`+all+`}`))
+	all := schemaFile(t, 1, shred.Avro, "all.avsc").Text
+	avroTable := evolvedTable(t, shred.Layout{Extra: true}, record(1, `{"name":"_file","type":`+all+`}`))
 	encoder := avro.MustParse(all)
-	protobufTable := evolvedTable(t, Layout{Extra: true}, Schema{
-		ID: 1, Type: Protobuf, Text: `syntax = "proto3"; import "all.proto"; message Outer { All _file = 1; }`,
-		References: []Reference{{Name: "all.proto", Text: schemaFile(t, 1, Protobuf, "all.proto").Text}},
+	protobufTable := evolvedTable(t, shred.Layout{Extra: true}, shred.Schema{
+		ID: 1, Type: shred.Protobuf, Text: `syntax = "proto3"; import "all.proto"; message Outer { All _file = 1; }`,
+		References: []shred.Reference{{Name: "all.proto", Text: schemaFile(t, 1, shred.Protobuf, "all.proto").Text}},
 	})
 	descriptor := allMessage(t)
 
@@ -115,8 +118,8 @@ func TestAnyValueOfASpareFieldGivesBackItsBytes(t *testing.T) {
 
 func TestAHeaderCanNameTheSchema(t *testing.T) {
 	guid := uuid.UUID{1, 2, 3}
-	two := Schema{ID: 2, Type: Protobuf, GUID: guid, Text: `syntax = "proto3"; message A { int32 a = 1; } message B { int32 b = 1; }`}
-	tb := evolvedTable(t, Layout{Extra: true}, record(1, `{"name":"n","type":"int"}`), two)
+	two := shred.Schema{ID: 2, Type: shred.Protobuf, GUID: guid, Text: `syntax = "proto3"; message A { int32 a = 1; } message B { int32 b = 1; }`}
+	tb := evolvedTable(t, shred.Layout{Extra: true}, record(1, `{"name":"n","type":"int"}`), two)
 	byGUID := "\x01" + string(guid[:])
 	for _, try := range []struct {
 		header string
@@ -127,7 +130,7 @@ func TestAHeaderCanNameTheSchema(t *testing.T) {
 		{byGUID + "\x02\x02", example{"a second message", "\x08\x07", "typed", row{"a": nil, "b": int64(7)}}},
 		{"neither", example{"the value's own", string(frame(1, 0x0e)), "typed", row{"n": int64(7)}}},
 		{string(frame(9)), example{"an unknown id", "\x0e", "unknown schema id 9", nil}},
-		{byGUID, example{"no message", "\x08\x07", cutShort, nil}},
+		{byGUID, example{"no message", "\x08\x07", shred.CutShort, nil}},
 	} {
 		tb.header = []byte(try.header)
 		try.run(t, tb)
@@ -135,7 +138,7 @@ func TestAHeaderCanNameTheSchema(t *testing.T) {
 }
 
 func FuzzSpare(f *testing.F) {
-	tb := evolvedTable(f, Layout{Extra: true}, Schema{ID: 1, Text: avroTree}, Schema{ID: 2, Type: Protobuf, Text: protobufTree})
+	tb := evolvedTable(f, shred.Layout{Extra: true}, shred.Schema{ID: 1, Text: avroTree}, shred.Schema{ID: 2, Type: shred.Protobuf, Text: protobufTree})
 	f.Add(frame(1, []byte("\x02\x00\x00\x02\x04\x02\x00\x04\x02\x05\x00\x00\x02\x02k\x04\x00\x06\x01\x00\x00\x00")...), []byte(nil))
 	f.Add([]byte("\x1a\x02\x08\x07\x22\x06\x2a\x04\xff\xff\xff\xff\x32\x05\x0a\x01k\x12\x00"), frame(2, 0))
 	f.Fuzz(func(t *testing.T, value, header []byte) {

@@ -6,6 +6,13 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
+const (
+	// maxExactInteger is the last of the integers that a double holds without a gap.
+	maxExactInteger = 1 << 53
+	// minLongMagnitude is September 2001 in milliseconds. Integers that are all larger are times or ids.
+	minLongMagnitude = 1e12
+)
+
 // What one Survey remembers. Beyond that it only counts what it already knows.
 const (
 	maxSightings      = 16 << 10
@@ -17,16 +24,16 @@ const (
 	maxOverdrawnSightings = 2 * maxSightings
 )
 
-// A jsonType is what JSON itself tells about a value that is not null.
-type jsonType uint8
+// A JSONType is what JSON itself tells about a value that is not null.
+type JSONType uint8
 
 const (
-	typeString jsonType = iota
-	typeNumber
-	typeBoolean
-	typeObject
-	typeArray
-	jsonTypes
+	TypeString JSONType = iota
+	TypeNumber
+	TypeBoolean
+	TypeObject
+	TypeArray
+	JSONTypes
 )
 
 // A Survey gathers the members of plain JSON values for which a layout has no
@@ -47,52 +54,52 @@ type Survey struct {
 
 	outgrown map[int]bool // by the id of a column: see outgrow.go
 
-	root      sighting
-	rows      int // that were shredded, with or without leftovers
+	Root      Sighting
+	Rows      int // that were shredded, with or without leftovers
 	sightings int
 	overdraft int // the sightings that the current row has added beyond the first bounds
 }
 
 // Empty reports whether no member was left over, no schema sighted, and no column outgrown.
 func (v *Survey) Empty() bool {
-	return len(v.root.members) == 0 && len(v.schemas)+len(v.keySchemas) == 0 && len(v.outgrown) == 0
+	return len(v.Root.Members) == 0 && len(v.schemas)+len(v.keySchemas) == 0 && len(v.outgrown) == 0
 }
 
-// A sighting sums up the values that were seen at one path.
-type sighting struct {
-	name string
-	// votes counts the values of each type. An empty object or array says too little to have one.
-	votes             [jsonTypes]int
-	quoted            [jsonTypes]int // the strings that can be read as each other type
-	rows              int            // how many had the path
+// A Sighting sums up the values that were seen at one path.
+type Sighting struct {
+	Name string
+	// Votes counts the values of each type. An empty object or array says too little to have one.
+	Votes             [JSONTypes]int
+	Quoted            [JSONTypes]int // the strings that can be read as each other type
+	Rows              int            // how many had the path
 	firstRow, lastRow int
 
-	fraction bool // a number was not spelled as an integer
-	small    bool // an integer was below minLongMagnitude
-	wide     bool // an integer needs a long, since a double would round it
+	Fraction bool // a number was not spelled as an integer
+	Small    bool // an integer was below minLongMagnitude
+	Wide     bool // an integer needs a long, since a double would round it
 
-	members []*sighting // in the order of their first appearance
-	byName  map[string]*sighting
-	element *sighting // of an array, or the values of a map
+	Members []*Sighting // in the order of their first appearance
+	ByName  map[string]*Sighting
+	Element *Sighting // of an array, or the values of a map
 
-	hadDataKeys bool // that are not among its members
-	partial     bool // something else under it was not noted, or was forgotten
+	HadDataKeys bool // that are not among its members
+	Partial     bool // something else under it was not noted, or was forgotten
 	flooded     bool // and some members were forgotten
 	drainedRow  int
 }
 
 // member returns the sighting of one of o's members, or nil if there is no room for it.
-func (v *Survey) member(o *sighting, name []byte) *sighting {
+func (v *Survey) member(o *Sighting, name []byte) *Sighting {
 	if o == nil {
 		return nil
 	}
-	if m := o.byName[string(name)]; m != nil {
+	if m := o.ByName[string(name)]; m != nil {
 		return m
 	}
 	if !v.hasRoomIn(o) {
 		v.drain(o)
 	}
-	if len(name) > maxNameBytes {
+	if len(name) > MaxNameBytes {
 		return nil
 	}
 	if !v.admit(v.hasRoomIn(o)) {
@@ -103,11 +110,11 @@ func (v *Survey) member(o *sighting, name []byte) *sighting {
 }
 
 // forget records that o has had a member of which nothing more is known.
-func (o *sighting) forget(name string) {
-	if isNumeric(name) {
-		o.hadDataKeys = true
+func (o *Sighting) forget(name string) {
+	if IsNumeric(name) {
+		o.HadDataKeys = true
 	} else {
-		o.partial = true
+		o.Partial = true
 	}
 }
 
@@ -123,77 +130,77 @@ func (v *Survey) admit(hasRoom bool) bool {
 	return true
 }
 
-func (v *Survey) hasRoomIn(o *sighting) bool {
-	return v.sightings < maxSightings && len(o.members) < maxSightedMembers
+func (v *Survey) hasRoomIn(o *Sighting) bool {
+	return v.sightings < maxSightings && len(o.Members) < maxSightedMembers
 }
 
 // drain forgets the members of a flooded object that came only once, so that a field
 // which begins late in the flood is still seen. It looks only every so many rows.
-func (v *Survey) drain(o *sighting) {
-	if v.rows < o.drainedRow+floodRows {
+func (v *Survey) drain(o *Sighting) {
+	if v.Rows < o.drainedRow+floodRows {
 		return
 	}
-	o.drainedRow = v.rows
-	if !isFlooded(o) {
+	o.drainedRow = v.Rows
+	if !IsFlooded(o) {
 		return
 	}
 	o.flooded = true
-	o.members = slices.DeleteFunc(o.members, func(m *sighting) bool {
+	o.Members = slices.DeleteFunc(o.Members, func(m *Sighting) bool {
 		// One without rows has had only nulls, or is on the way to a member that is new.
-		if m.rows > 1 || m.rows == 0 && m.size() > 1 {
+		if m.Rows > 1 || m.Rows == 0 && m.size() > 1 {
 			return false
 		}
-		o.forget(m.name)
-		delete(o.byName, m.name)
+		o.forget(m.Name)
+		delete(o.ByName, m.Name)
 		v.sightings -= m.size()
 		return true
 	})
 }
 
 // size counts o and the sightings under it.
-func (o *sighting) size() int {
+func (o *Sighting) size() int {
 	if o == nil {
 		return 0
 	}
-	n := 1 + o.element.size()
-	for _, m := range o.members {
+	n := 1 + o.Element.size()
+	for _, m := range o.Members {
 		n += m.size()
 	}
 	return n
 }
 
-func (o *sighting) addMember(name string) *sighting {
-	m := &sighting{name: name}
-	if o.byName == nil {
-		o.byName = map[string]*sighting{}
+func (o *Sighting) addMember(name string) *Sighting {
+	m := &Sighting{Name: name}
+	if o.ByName == nil {
+		o.ByName = map[string]*Sighting{}
 	}
-	o.byName[name] = m
-	o.members = append(o.members, m)
+	o.ByName[name] = m
+	o.Members = append(o.Members, m)
 	return m
 }
 
 // element returns the sighting of a's elements, or nil if there is no room for it.
-func (v *Survey) element(a *sighting) *sighting {
+func (v *Survey) element(a *Sighting) *Sighting {
 	if a == nil {
 		return nil
 	}
-	if a.element == nil && v.admit(v.sightings < maxSightings) {
-		a.element = new(sighting)
+	if a.Element == nil && v.admit(v.sightings < maxSightings) {
+		a.Element = new(Sighting)
 	}
-	a.partial = a.partial || a.element == nil
-	return a.element
+	a.Partial = a.Partial || a.Element == nil
+	return a.Element
 }
 
 // at returns the sighting at the path of a field that the layout has.
-func (v *Survey) at(f *field) *sighting {
+func (v *Survey) at(f *field) *Sighting {
 	switch {
 	case f.parent == nil:
-		return &v.root
+		return &v.Root
 	case f.parent.Kind == column.Struct:
 		object := v.at(f.parent)
 		m := v.member(object, []byte(f.Name))
 		if object != nil && m == nil {
-			object.partial = true // whatever f is called, since it is its members that go unseen
+			object.Partial = true // whatever f is called, since it is its members that go unseen
 		}
 		return m
 	}
@@ -212,7 +219,7 @@ func (s *Shredder) Survey(v *Survey) {
 
 // surveyLeftovers reads the row's unknown members again. They are known to be valid JSON.
 func (s *Shredder) surveyLeftovers() {
-	s.survey.rows++
+	s.survey.Rows++
 	s.survey.overdraft = 0
 	if s.broken || s.followed != nil {
 		return
@@ -227,22 +234,22 @@ func (s *Shredder) surveyLeftovers() {
 	}
 }
 
-func (s *Shredder) surveyMember(object *sighting) {
+func (s *Shredder) surveyMember(object *Sighting) {
 	s.surveyValue(s.survey.member(object, s.memberName()))
 }
 
 // surveyValue passes a value, and adds it to seen, which may be nil.
-func (s *Shredder) surveyValue(seen *sighting) {
+func (s *Shredder) surveyValue(seen *Sighting) {
 	c := s.peek()
 	if seen == nil || c == 'n' {
 		s.skipValue(0)
 		return
 	}
-	if row := s.survey.rows; seen.lastRow != row {
-		if seen.rows == 0 {
+	if row := s.survey.Rows; seen.lastRow != row {
+		if seen.Rows == 0 {
 			seen.firstRow = row
 		}
-		seen.rows++
+		seen.Rows++
 		seen.lastRow = row
 	}
 	switch c {
@@ -251,7 +258,7 @@ func (s *Shredder) surveyValue(seen *sighting) {
 		if s.take('}') {
 			return
 		}
-		seen.votes[typeObject]++
+		seen.Votes[TypeObject]++
 		for more := true; more; more = s.more('}') {
 			s.surveyMember(seen)
 		}
@@ -260,17 +267,17 @@ func (s *Shredder) surveyValue(seen *sighting) {
 		if s.take(']') {
 			return
 		}
-		seen.votes[typeArray]++
+		seen.Votes[TypeArray]++
 		for more := true; more; more = s.more(']') {
 			s.surveyValue(s.survey.element(seen))
 		}
 	case '"':
-		seen.votes[typeString]++
+		seen.Votes[TypeString]++
 		start := s.at
 		s.skipValue(0)
 		seen.addString(s.in[start+1 : max(s.at-1, start+1)])
 	case 't', 'f':
-		seen.votes[typeBoolean]++
+		seen.Votes[TypeBoolean]++
 		s.skipValue(0)
 	default:
 		var n number
@@ -283,86 +290,72 @@ func (s *Shredder) surveyValue(seen *sighting) {
 }
 
 // addString notes whether a string has another reading: see jsonDrifted.
-func (seen *sighting) addString(text []byte) {
+func (seen *Sighting) addString(text []byte) {
 	var n number
 	switch {
 	case string(text) == "true" || string(text) == "false":
-		seen.quoted[typeBoolean]++
+		seen.Quoted[TypeBoolean]++
 	case n.scan(text) && len(n.text) == len(text):
-		seen.quoted[typeNumber]++
+		seen.Quoted[TypeNumber]++
 		seen.addMagnitude(&n)
 	}
 }
 
-func (seen *sighting) addNumber(n *number) {
-	seen.votes[typeNumber]++
+func (seen *Sighting) addNumber(n *number) {
+	seen.Votes[TypeNumber]++
 	seen.addMagnitude(n)
 }
 
-func (seen *sighting) addMagnitude(n *number) {
+func (seen *Sighting) addMagnitude(n *number) {
 	v, _, fits := n.integer()
 	switch magnitude := max(v, -v); {
 	case n.decimals > 0 || n.exponent:
-		seen.fraction = true
+		seen.Fraction = true
 	case !fits:
 	case magnitude > maxExactInteger:
-		seen.wide = true
+		seen.Wide = true
 	case magnitude < minLongMagnitude:
-		seen.small = true
+		seen.Small = true
 	}
 }
 
-// absorb adds what other has seen to seen.
-func (seen *sighting) absorb(other *sighting) {
-	for t, n := range other.votes {
-		seen.votes[t] += n
-		seen.quoted[t] += other.quoted[t]
+// Absorb adds what other has seen to seen.
+func (seen *Sighting) Absorb(other *Sighting) {
+	for t, n := range other.Votes {
+		seen.Votes[t] += n
+		seen.Quoted[t] += other.Quoted[t]
 	}
-	if seen.rows == 0 {
+	if seen.Rows == 0 {
 		seen.firstRow = other.firstRow
 	}
-	seen.rows += other.rows
-	seen.fraction = seen.fraction || other.fraction
-	seen.small = seen.small || other.small
-	seen.wide = seen.wide || other.wide
-	seen.hadDataKeys = seen.hadDataKeys || other.hadDataKeys
-	seen.partial = seen.partial || other.partial
+	seen.Rows += other.Rows
+	seen.Fraction = seen.Fraction || other.Fraction
+	seen.Small = seen.Small || other.Small
+	seen.Wide = seen.Wide || other.Wide
+	seen.HadDataKeys = seen.HadDataKeys || other.HadDataKeys
+	seen.Partial = seen.Partial || other.Partial
 	seen.flooded = seen.flooded || other.flooded
-	for _, m := range other.members {
-		mine := seen.byName[m.name]
+	for _, m := range other.Members {
+		mine := seen.ByName[m.Name]
 		if mine == nil {
-			mine = seen.addMember(m.name)
+			mine = seen.addMember(m.Name)
 		}
-		mine.absorb(m)
+		mine.Absorb(m)
 	}
-	if other.element != nil {
-		if seen.element == nil {
-			seen.element = new(sighting)
+	if other.Element != nil {
+		if seen.Element == nil {
+			seen.Element = new(Sighting)
 		}
-		seen.element.absorb(other.element)
+		seen.Element.Absorb(other.Element)
 	}
 }
 
-// A new field is text if at least minMixed of its first values, and one in mixedShare, are not of the usual type.
-const (
-	minMixed   = 10
-	mixedShare = 100
-)
-
-// misfits counts the values that do not fit a column of the usual type, and all values.
-func (seen *sighting) misfits(usual jsonType) (misfits, all int) {
-	for _, n := range seen.votes {
-		all += n
-	}
-	return all - seen.votes[usual] - seen.quoted[usual], all
-}
-
-// usualType returns the type that most values had. It reports false if none had any.
-func (seen *sighting) usualType() (usual jsonType, ok bool) {
-	for t := range jsonTypes {
-		if seen.votes[t] > seen.votes[usual] {
+// UsualType returns the type that most values had. It reports false if none had any.
+func (seen *Sighting) UsualType() (usual JSONType, ok bool) {
+	for t := range JSONTypes {
+		if seen.Votes[t] > seen.Votes[usual] {
 			usual = t
 		}
 	}
-	return usual, seen.votes[usual] > 0
+	return usual, seen.Votes[usual] > 0
 }

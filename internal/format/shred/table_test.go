@@ -1,4 +1,4 @@
-package shred
+package shred_test
 
 import (
 	"bytes"
@@ -12,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // failer is what testing's and rapid's types share.
@@ -27,10 +29,10 @@ func check(t failer, err error) {
 	}
 }
 
-func schemaFile(t failer, id int, typ Type, name string) Schema {
+func schemaFile(t failer, id int, typ shred.Type, name string) shred.Schema {
 	text, err := os.ReadFile("testdata/" + name)
 	check(t, err)
-	return Schema{ID: id, Type: typ, Text: string(text)}
+	return shred.Schema{ID: id, Type: typ, Text: string(text)}
 }
 
 func frame(id int, rest ...byte) []byte {
@@ -42,32 +44,32 @@ func frame(id int, rest ...byte) []byte {
 type table struct {
 	tree     *column.Tree
 	vectors  []column.Vector
-	shredder *Shredder
-	renderer *Renderer
+	shredder *shred.Shredder
+	renderer *shred.Renderer
 	at       []column.Position
 	header   []byte // the SchemaHeader of each value
 }
 
 // newTable returns one without _kafka_extra, as format level 1 has them.
-func newTable(t failer, schemas ...Schema) *table {
+func newTable(t failer, schemas ...shred.Schema) *table {
 	t.Helper()
-	return evolvedTable(t, Layout{}, schemas...)
+	return evolvedTable(t, shred.Layout{}, schemas...)
 }
 
 // evolvedTable takes the layout through JSON, as a stored one goes.
-func evolvedTable(t failer, old Layout, schemas ...Schema) *table {
+func evolvedTable(t failer, old shred.Layout, schemas ...shred.Schema) *table {
 	t.Helper()
-	evolved, err := Evolve(old, schemas)
+	evolved, err := evolve.Evolve(old, schemas)
 	check(t, err)
 	stored, err := json.Marshal(evolved)
 	check(t, err)
-	var layout Layout
+	var layout shred.Layout
 	check(t, json.Unmarshal(stored, &layout))
 	tree, err := column.NewTree(layout.Columns())
 	check(t, err)
 	tb := &table{tree: tree, vectors: column.NewVectors(tree), at: make([]column.Position, len(tree.Leaves))}
-	tb.renderer = NewRenderer(tree, layout.Enums, tb.vectors)
-	tb.shredder, err = NewShredder(layout, tree, tb.vectors)
+	tb.renderer = shred.NewRenderer(tree, layout.Enums, tb.vectors)
+	tb.shredder, err = shred.NewShredder(layout, tree, tb.vectors)
 	check(t, err)
 	return tb
 }
@@ -76,7 +78,7 @@ type row = map[string]any
 
 // shred checks what must hold for any value at all: it adds one whole row to
 // each column, and a shape gives back its bytes.
-func (tb *table) shred(t failer, value []byte) (Row, row) {
+func (tb *table) shred(t failer, value []byte) (shred.Row, row) {
 	t.Helper()
 	first := tb.tree.Node(column.RawTimestampID).Hi
 	if len(tb.vectors[len(tb.vectors)-1].Def) > 1000 {
@@ -96,7 +98,7 @@ func (tb *table) shred(t failer, value []byte) (Row, row) {
 		if got, ok := tb.renderer.Render(nil, result.Shape); !ok || !bytes.Equal(got, value) || result.Unfit != nil {
 			t.Fatalf("%q renders as %q (unfit: %q)", value, got, result.Unfit)
 		}
-		if tb.renderer.skipAll() {
+		if tb.renderer.SkipAll() {
 			t.Fatalf("the shape of %q leaves a value of its row to the next", value)
 		}
 	}

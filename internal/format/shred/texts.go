@@ -161,7 +161,7 @@ func (v *TextSurvey) Doubts(columns []column.Column) bool {
 
 func (v *TextSurvey) missesMadeUp(columns []column.Column) bool {
 	return slices.ContainsFunc(columns, func(c column.Column) bool {
-		return !v.hasMet(c) && mayBeMadeUp(c, columns) || v.missesMadeUp(c.Children)
+		return !v.hasMet(c) && MayBeMadeUp(c, columns) || v.missesMadeUp(c.Children)
 	})
 }
 
@@ -180,12 +180,12 @@ func (v *TextSurvey) Complete(l Layout) Layout {
 	visit = func(siblings []column.Column) {
 		for _, c := range siblings {
 			// A retyped field's second column is in use wherever its first is. So one that is rare is another field's.
-			isRare := v.Partial && !v.hasMet(c) && mayBeMadeUp(c, siblings)
+			isRare := v.Partial && !v.hasMet(c) && MayBeMadeUp(c, siblings)
 			isMember := v.named[c.ID] || isRare
 			if isMember {
 				l.Members = append(l.Members, c.ID)
 			}
-			if isMember && !l.IsJSON[c.ID] && mayBeNoMember(c, siblings) { // Made stands for plain text
+			if isMember && !l.IsJSON[c.ID] && MayBeNoMember(c, siblings) { // Made stands for plain text
 				l.Made[c.ID] = c.Name
 			}
 			visit(c.Children)
@@ -197,41 +197,25 @@ func (v *TextSurvey) Complete(l Layout) Layout {
 
 func hasUntoldPair(columns []column.Column, isJSON map[int]bool) bool {
 	isUntold := func(c column.Column) bool {
-		_, told := isJSON[innermost(c).ID]
+		_, told := isJSON[Innermost(c).ID]
 		return !told
 	}
 	for _, c := range columns {
 		isOpenSecond := func(other column.Column) bool {
 			isMadeUp := other.Name == c.Name+"_json" || other.Name == c.Name+"_"+string(c.Kind)
-			return isMadeUp && other.Kind == c.Kind && innermost(other).Kind == column.String && (isUntold(c) || isUntold(other))
+			return isMadeUp && other.Kind == c.Kind && Innermost(other).Kind == column.String && (isUntold(c) || isUntold(other))
 		}
-		if innermost(c).Kind == column.String && slices.ContainsFunc(columns, isOpenSecond) || hasUntoldPair(c.Children, isJSON) {
+		if Innermost(c).Kind == column.String && slices.ContainsFunc(columns, isOpenSecond) || hasUntoldPair(c.Children, isJSON) {
 			return true
 		}
 	}
 	return false
 }
 
-// innermost returns what a list or a map holds, at any depth, or else c.
-func innermost(c column.Column) column.Column {
+// Innermost returns what a list or a map holds, at any depth, or else c.
+func Innermost(c column.Column) column.Column {
 	for c.Kind == column.List || c.Kind == column.Map {
 		c = c.Children[len(c.Children)-1]
 	}
 	return c
-}
-
-// TextKinds returns IsJSON as the plans have it, for a table file's footer. It is nil
-// if no column holds JSON text, which spares most files the room: any row then shows as much.
-func (l Layout) TextKinds() map[int]bool {
-	isJSON, some := map[int]bool{}, false
-	for id, m := range newHistory(l, nil).meanings {
-		if m.text != noText {
-			isJSON[id] = m.text == textOfJSON
-			some = some || isJSON[id]
-		}
-	}
-	if !some {
-		return nil
-	}
-	return isJSON
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -73,7 +74,7 @@ func TestTheWorkForAValueIsBoundedByItsBytes(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			layout, err := shred.Evolve(Layout{Extra: true}, []shred.Schema{{ID: 1, Type: c.language, Text: c.schema}})
+			layout, err := evolve.Evolve(Layout{Extra: true}, []shred.Schema{{ID: 1, Type: c.language, Text: c.schema}})
 			check(t, err)
 			w := must(NewWriter(layout))
 			events := eventsOf(withID(1, c.body))

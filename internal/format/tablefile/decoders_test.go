@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	pinned "github.com/tarnhq/tarn/test/golden"
 )
@@ -129,7 +130,7 @@ func TestAProtobufRenameAcrossVersionsThatCannotBeReadGivesNeitherName(t *testin
 		}
 		last := add("optional int32 cents = 2;")
 		x := newNamedTable(t)
-		x.layout = shred.Relate(x.layout, must(shred.Evolve(x.layout, []shred.Schema{first, last})), byID)
+		x.layout = evolve.Relate(x.layout, must(evolve.Evolve(x.layout, []shred.Schema{first, last})), byID)
 		return x.fold("\x01\x00\x10\x03")
 	}
 	relate(3, false).want("retries", "away").want("cents", "int: 3")

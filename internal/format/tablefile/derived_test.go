@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
+	"github.com/tarnhq/tarn/internal/format/infer"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -21,7 +23,7 @@ func (x *namedTable) loseLayout(backup Layout, unread ...int) *namedTable {
 	}
 	files.IsJSON = nil // as in the files of an earlier release
 	files = survey.Complete(files)
-	x.layout = shred.Derived(backup, files, files.Version+100)
+	x.layout = evolve.Derived(backup, files, files.Version+100)
 	return x
 }
 
@@ -31,7 +33,7 @@ func (x *namedTable) inferAgain(order ...int) *namedTable {
 	for _, i := range order {
 		survey := new(shred.Survey)
 		rewrite(x.t, x.layout, x.files[i].data, RewriteOptions{Survey: survey, Refill: true})
-		x.layout = shred.Infer(x.layout, survey)
+		x.layout = infer.Infer(x.layout, survey)
 	}
 	return x
 }

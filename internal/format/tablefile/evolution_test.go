@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -30,7 +31,7 @@ type evolution struct {
 	counts   Counts
 }
 
-func evolve(t *testing.T, seed uint64, maxRows int) Counts {
+func evolveBy(t *testing.T, seed uint64, maxRows int) Counts {
 	e := &evolution{generator: newGenerator(seed), t: t, maxRows: maxRows, level: level.Oldest}
 	e.sent = make([][]Event, 1+e.IntN(3))
 	root, language := e.record(maxTypeDepth), e.language()
@@ -89,7 +90,7 @@ func (e *evolution) register(id int, language shred.Type, root *randomType) {
 		}
 	}
 	e.t.Logf("schema %d: %s", id, schema.Text)
-	next, err := shred.Evolve(e.layout, []shred.Schema{schema})
+	next, err := evolve.Evolve(e.layout, []shred.Schema{schema})
 	check(e.t, err)
 	e.versions = append(e.versions, makeValue)
 
@@ -153,7 +154,7 @@ func TestRandomSchemasEvolveAndMergeExactly(t *testing.T) {
 	var total Counts
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			counts := evolve(t, seed, smallFoldRows)
+			counts := evolveBy(t, seed, smallFoldRows)
 			total.Typed += counts.Typed
 			total.Raw += counts.Raw
 			total.Unfit += counts.Unfit
@@ -168,12 +169,12 @@ func TestRandomSchemasEvolveAndMergeExactlyInLargeFiles(t *testing.T) {
 	tier.Slow(t)
 	for range 30 {
 		seed := rand.Uint64()
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { evolve(t, seed, largeFoldRows) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { evolveBy(t, seed, largeFoldRows) })
 	}
 }
 
 // FuzzSchemaEvolution tries more seeds. To repeat one that failed above, add it here.
 func FuzzSchemaEvolution(f *testing.F) {
 	f.Add(uint64(1000), uint16(smallFoldRows))
-	f.Fuzz(func(t *testing.T, seed uint64, rows uint16) { evolve(t, seed, min(max(int(rows), 1), largeFoldRows)) })
+	f.Fuzz(func(t *testing.T, seed uint64, rows uint16) { evolveBy(t, seed, min(max(int(rows), 1), largeFoldRows)) })
 }

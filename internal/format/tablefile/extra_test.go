@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/evolve"
+	"github.com/tarnhq/tarn/internal/format/infer"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -33,7 +35,7 @@ func extraLayout(t failer) Layout {
 	w.Survey(survey)
 	check(t, w.Add(0, 0, 0, &record.Record{Value: []byte(extraValues[0])}))
 	schema := shred.Schema{ID: 2, Type: shred.Protobuf, Text: `syntax = "proto3"; message M { int64 id = 1; }`}
-	return must(shred.Evolve(shred.Infer(layout, survey), []shred.Schema{schema}))
+	return must(evolve.Evolve(infer.Infer(layout, survey), []shred.Schema{schema}))
 }
 
 func TestGoldenFileWithExtraStillGivesItsEvents(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	pinned "github.com/tarnhq/tarn/test/golden"
 	"github.com/tarnhq/tarn/test/tier"
@@ -32,7 +33,7 @@ func related(old Layout, versions ...shred.Schema) Layout {
 		byID[i+1] = versions[i]
 	}
 	var stored Layout
-	_ = json.Unmarshal(must(json.Marshal(shred.Relate(old, must(shred.Evolve(old, versions)), byID))), &stored)
+	_ = json.Unmarshal(must(json.Marshal(evolve.Relate(old, must(evolve.Evolve(old, versions)), byID))), &stored)
 	return stored
 }
 
@@ -592,7 +593,7 @@ func cellsUnder(t *testing.T, value string, schemas ...shred.Schema) string {
 	}
 	empty := Layout{Extra: true}
 	value = "\x00\x00\x00\x00" + value
-	data, _ := write(t, shred.Relate(empty, must(shred.Evolve(empty, schemas)), byID), eventsOf(value), 1)
+	data, _ := write(t, evolve.Relate(empty, must(evolve.Evolve(empty, schemas)), byID), eventsOf(value), 1)
 	return cellsOf(t, data, value)
 }
 

@@ -11,7 +11,9 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/idl"
+	"github.com/tarnhq/tarn/internal/format/infer"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -249,11 +251,11 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 		if seen.Name.ID < 1 || seen.Name.ID > len(s.schemas) { // an unframed value may begin with a zero
 			continue
 		}
-		if named, fits := seen.Try(s.schemas[seen.Name.ID-1]); fits {
+		if named, fits := evolve.Try(seen, s.schemas[seen.Name.ID-1]); fits {
 			schemas = append(schemas, named)
 		}
 	}
-	next := must(shred.Evolve(s.layout, schemas))
+	next := must(evolve.Evolve(s.layout, schemas))
 	if s.level >= level.Newest {
 		byID := map[int]shred.Schema{}
 		for _, schema := range s.schemas {
@@ -262,12 +264,12 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 			}
 			byID[schema.ID] = schema
 		}
-		next = shred.Relate(s.layout, next, byID)
+		next = evolve.Relate(s.layout, next, byID)
 		if s.upgraded == 0 {
 			s.upgraded = next.Version
 		}
 	}
-	next = shred.Infer(next, survey)
+	next = infer.Infer(next, survey)
 	grown = next.Version != s.layout.Version
 	// A layout reaches its writers through the catalog.
 	s.layout = Layout{}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
+	"github.com/tarnhq/tarn/internal/format/infer"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	pinned "github.com/tarnhq/tarn/test/golden"
@@ -66,7 +68,7 @@ func (x *namedTable) grow(events []Event) {
 		if survey.HasOutgrown() {
 			x.layout = related(x.layout.Outgrow(survey), x.versions...)
 		}
-		x.layout = shred.Infer(x.layout, survey)
+		x.layout = infer.Infer(x.layout, survey)
 		again = x.layout.Version != version
 	}
 }
@@ -438,7 +440,7 @@ func TestANewFieldThatTakesAnothersNameHasItsDefaultInOlderRows(t *testing.T) {
 
 func TestAKeyGetsItsTextWhenItsVersionIsRegisteredLate(t *testing.T) {
 	withKey := func(l Layout, id int, kind string) Layout {
-		l = must(l.WithKey(shred.Schema{ID: id, Type: shred.Avro, Text: kind}, l.Version+1))
+		l = must(evolve.WithKey(l, shred.Schema{ID: id, Type: shred.Avro, Text: kind}, l.Version+1))
 		l.Version++
 		return l
 	}

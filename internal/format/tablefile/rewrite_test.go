@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -150,9 +151,9 @@ func TestAnOldRowsUnknownFieldIsNotTakenForAnotherMessages(t *testing.T) {
 	order := shred.Schema{ID: 1, Type: shred.Protobuf, Text: `syntax = "proto3"; message Order { int64 order = 1; }`}
 	refund := shred.Schema{ID: 2, Type: shred.Protobuf, Text: `syntax = "proto3"; message Refund { int64 refund = 1; int64 amount = 2; }`}
 	for _, extra := range []bool{false, true} {
-		old := must(shred.Evolve(Layout{Extra: extra}, []shred.Schema{order}))
+		old := must(evolve.Evolve(Layout{Extra: extra}, []shred.Schema{order}))
 		data, _ := write(t, old, eventsOf("\x00\x00\x00\x00\x01\x00\x08\x01\x10\x02"), 1)
-		next := must(shred.Evolve(withExtra(old), []shred.Schema{order, refund}))
+		next := must(evolve.Evolve(withExtra(old), []shred.Schema{order, refund}))
 		data, _, _ = rewrite(t, next, data, RewriteOptions{Hidden: !extra})
 		if row := readRows(t, data)[0]; len(row.cells) != 1 || row.extra != `{"2":[2]}` {
 			t.Errorf("got %+v", row)

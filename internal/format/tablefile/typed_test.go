@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -28,7 +29,7 @@ var versions = []shred.Schema{
 func layoutOf(t failer, schemas ...shred.Schema) (l Layout) {
 	for _, s := range schemas {
 		var err error
-		l, err = shred.Evolve(l, []shred.Schema{s})
+		l, err = evolve.Evolve(l, []shred.Schema{s})
 		check(t, err)
 	}
 	return l

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -108,7 +109,7 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 	// still have it. Its version must not be given to other columns.
 	version := max(layout.Version, t.table.Root.Iceberg.LayoutVersion()) + skippedVersions
 	if !found {
-		layout = shred.Derived(tablefile.Layout{}, layout, version)
+		layout = evolve.Derived(tablefile.Layout{}, layout, version)
 	}
 	layout.Version = version
 	txn.If = append(txn.If, catalog.Unchanged(index.RootKey(t.topic.ID), t.table.Root.Revision))

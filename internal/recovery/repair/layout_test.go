@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -19,7 +20,7 @@ func TestADerivedLayoutHasTheColumnsOfAnOldFileThatWasWrittenLast(t *testing.T) 
 		s.grow(40)
 		s.Pass(1)
 		table := s.Table(s.orders)
-		layout := must(shred.Evolve(table.Layout, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"properties":{"tip":{"type":"integer"}}}`}}))
+		layout := must(evolve.Evolve(table.Layout, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"properties":{"tip":{"type":"integer"}}}`}}))
 		s.write(table.SetLayout(layout).Then...)
 		s.merge(0, 2)
 
@@ -43,7 +44,7 @@ func TestALostLayoutGetsItsPlansBackFromABackupUnlessAFileIsNewer(t *testing.T) 
 			s.grow(3)
 			register := func(schemas ...shred.Schema) {
 				table := s.Table(s.orders)
-				s.write(table.SetLayout(must(shred.Evolve(table.Layout, schemas))).Then...)
+				s.write(table.SetLayout(must(evolve.Evolve(table.Layout, schemas))).Then...)
 			}
 			register(text, either)
 			s.merge(0, 2)
@@ -67,7 +68,7 @@ func TestALostLayoutGetsItsPlansBackFromABackupUnlessAFileIsNewer(t *testing.T) 
 				return
 			}
 			// The first schema is from another subject, so compactors do not bring it up again.
-			again := must(shred.Evolve(mended, []shred.Schema{either}))
+			again := must(evolve.Evolve(mended, []shred.Schema{either}))
 			if got, want := again.Plans[len(again.Plans)-1].Root.Fields[0].Column, lost.Typed[1].ID; got != want {
 				t.Errorf("JSON text goes into column %d, and went into %d", got, want)
 			}
@@ -88,14 +89,14 @@ func cityAfterARepair(t *testing.T, types [2]string, files [2]int) (verdict erro
 			table := s.Table(s.orders)
 			next := table.Layout
 			next.Extra = true
-			s.write(table.SetLayout(must(shred.Evolve(next, []shred.Schema{schema}))).Then...)
+			s.write(table.SetLayout(must(evolve.Evolve(next, []shred.Schema{schema}))).Then...)
 			s.grow(files[i])
 		}
 		want := s.Table(s.orders).Layout.Typed[1].ID
 
 		s.write(catalog.Put(index.LayoutKey(s.orders.ID), []byte("?")))
 		s.repair()
-		again := must(shred.Evolve(s.Table(s.orders).Layout, []shred.Schema{schema}))
+		again := must(evolve.Evolve(s.Table(s.orders).Layout, []shred.Schema{schema}))
 		if got := again.Plans[0].Root.Fields[0].Column; got != want {
 			verdict = fmt.Errorf("%s goes into column %d, and went into %d", types[1], got, want)
 		}
@@ -167,7 +168,7 @@ func (s *scene) giveTwoCities() map[int]bool {
 	table := s.Table(s.orders)
 	next := table.Layout
 	next.Extra = true
-	next = must(shred.Evolve(next, []shred.Schema{
+	next = must(evolve.Evolve(next, []shred.Schema{
 		{ID: 1, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + mixedType + `}}}`},
 		{ID: 2, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + textType + `}}}`},
 	}))

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -210,7 +211,7 @@ var changesOfA = map[string]func(*world) string{
 	},
 	"columns": func(w *world) string {
 		table := w.Table(w.a)
-		layout := must(shred.Evolve(table.Layout, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"properties":{"tip":{"type":"integer"}}}`}}))
+		layout := must(evolve.Evolve(table.Layout, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"properties":{"tip":{"type":"integer"}}}`}}))
 		must(w.Catalog.Commit(w.ctx, table.SetLayout(layout)))
 		return index.LayoutKey(w.a.ID)
 	},

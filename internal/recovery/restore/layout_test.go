@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -30,5 +31,5 @@ func (w *world) addProperties(id int, properties string) {
 	old := table.Layout
 	old.Extra = true
 	s := shred.Schema{ID: id, Type: shred.JSON, Text: `{"properties":{` + properties + `}}`}
-	must(w.Cluster.Commit(w.ctx, cluster.NoObjects, table.SetLayout(shred.Relate(old, must(shred.Evolve(old, []shred.Schema{s})), nil))))
+	must(w.Cluster.Commit(w.ctx, cluster.NoObjects, table.SetLayout(evolve.Relate(old, must(evolve.Evolve(old, []shred.Schema{s})), nil))))
 }

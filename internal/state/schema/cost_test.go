@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -18,7 +19,7 @@ func TestASmallRequestCannotNameMuchText(t *testing.T) {
 	for i := range maxReferences {
 		aliases.References = append(aliases.References, Reference{Name: fmt.Sprint(i), Subject: "json", Version: 1})
 	}
-	wantError[[]string](t, shred.ErrInvalid)(r.Check(ctx, "s", AllVersions, aliases))
+	wantError[[]string](t, evolve.ErrInvalid)(r.Check(ctx, "s", AllVersions, aliases))
 	aliases.References = aliases.References[:5]
 	must(r.Register(ctx, "s", aliases))
 
@@ -30,7 +31,7 @@ func TestASmallRequestCannotNameMuchText(t *testing.T) {
 		must(r.Register(ctx, name, Draft{Text: text, References: []Reference{{Name: "R", Subject: "R", Version: 1}}}))
 		users.References = append(users.References, Reference{Name: name, Subject: name, Version: 1})
 	}
-	wantError[[]string](t, shred.ErrInvalid)(r.Check(ctx, "u", AllVersions, users))
+	wantError[[]string](t, evolve.ErrInvalid)(r.Check(ctx, "u", AllVersions, users))
 }
 
 func TestComparingEndsWithItsRequestAndIsNotRepeatedInTheTurn(t *testing.T) {

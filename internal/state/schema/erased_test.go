@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -161,8 +162,8 @@ func TestARenameAcrossForgottenVersionsGivesNeitherName(t *testing.T) {
 	wantNames := func(s *Set, want string) {
 		t.Helper()
 		old := shred.Layout{Extra: true}
-		layout := must(shred.Evolve(old, []shred.Schema{s.forTable(first.ID, s.byID[first.ID]), s.forTable(second.ID, s.byID[second.ID])}))
-		shown, _ := shred.Relate(old, layout, s.relatable(layout, "orders-value")).Shown(shred.Naming{})
+		layout := must(evolve.Evolve(old, []shred.Schema{s.forTable(first.ID, s.byID[first.ID]), s.forTable(second.ID, s.byID[second.ID])}))
+		shown, _ := evolve.Relate(old, layout, s.relatable(layout, "orders-value")).Shown(shred.Naming{})
 		var names []string
 		for _, c := range shown {
 			names = append(names, c.Name)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	kafka "github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -259,11 +260,11 @@ func TestASchemaThatNeedsTwoVersionsUnderOneName(t *testing.T) {
 		must(r.Register(ctx, "money", Draft{Type: kind, Text: texts.second}))
 		must(r.Register(ctx, "line", Draft{Type: kind, Text: texts.line, References: []Reference{ref("money", 1)}}))
 		order := Draft{Type: kind, Text: texts.order, References: []Reference{ref("money", 2), ref("line", 1)}}
-		wantError[Registered](t, shred.ErrInvalid)(r.Register(ctx, "orders-value", order))
+		wantError[Registered](t, evolve.ErrInvalid)(r.Register(ctx, "orders-value", order))
 
 		// One that the first release took is typed by the later version.
 		set := must(r.Latest(ctx))
-		layout := must(shred.Evolve(shred.Layout{}, []shred.Schema{set.forTable(9, must(set.resolve(order, Live)).Schema)}))
+		layout := must(evolve.Evolve(shred.Layout{}, []shred.Schema{set.forTable(9, must(set.resolve(order, Live)).Schema)}))
 		if total := layout.Typed[0]; len(total.Children) != 2 {
 			t.Errorf("%s: got the column %+v", kind, total)
 		}
@@ -286,7 +287,7 @@ func TestAnotherSubjectsSpellingOfASchemaBecomesColumnsToo(t *testing.T) {
 }
 
 func TestAFieldOfATopicsValuesCannotPassForOneOfTarnsColumns(t *testing.T) {
-	wantError[Registered](t, shred.ErrInvalid)(registryWithOrders().Register(ctx, "orders-value", record("_kafka_offset")))
+	wantError[Registered](t, evolve.ErrInvalid)(registryWithOrders().Register(ctx, "orders-value", record("_kafka_offset")))
 }
 
 // The second version drops fee and adds tip. Both have a default.

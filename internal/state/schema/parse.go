@@ -9,6 +9,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/idl"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -41,14 +42,14 @@ type candidate struct {
 // resolve parses d. Its references may be deleted as far as upto.
 func (s *Set) resolve(d Draft, upto State) (candidate, error) {
 	if len(d.Text) == 0 || len(d.Text) > MaxTextBytes || len(d.References) > maxReferences {
-		return candidate{}, fmt.Errorf("%w: it must have 1 to %d bytes and at most %d references", shred.ErrInvalid, MaxTextBytes, maxReferences)
+		return candidate{}, fmt.Errorf("%w: it must have 1 to %d bytes and at most %d references", evolve.ErrInvalid, MaxTextBytes, maxReferences)
 	}
 	schema := &Schema{Type: cmp.Or(d.Type, shred.Avro), Text: d.Text, References: slices.Clone(d.References)}
 	for i := range schema.References {
 		r := &schema.References[i]
 		v, err := s.Version(r.Subject, r.Version, upto)
 		if err != nil {
-			return candidate{}, fmt.Errorf("%w: reference %q: %v", shred.ErrInvalid, r.Name, err)
+			return candidate{}, fmt.Errorf("%w: reference %q: %v", evolve.ErrInvalid, r.Name, err)
 		}
 		r.Version, r.ID = v.Number, v.ID
 	}
@@ -71,7 +72,7 @@ func (s *Set) resolve(d Draft, upto State) (candidate, error) {
 	schema.Metadata = d.Metadata
 	c := candidate{Schema: schema, parsed: parsed, bare: bareGUID(parsed, schema.References), compared: map[comparison][]string{}}
 	if len(envelope.JSON(d.Metadata)) > maxMetadataBytes {
-		return candidate{}, fmt.Errorf("%w: its metadata has more than %d bytes", shred.ErrInvalid, maxMetadataBytes)
+		return candidate{}, fmt.Errorf("%w: its metadata has more than %d bytes", evolve.ErrInvalid, maxMetadataBytes)
 	}
 	schema.GUID = c.guidWith(d.Metadata)
 	return c, nil
@@ -88,10 +89,10 @@ func bareGUID(parsed *idl.Schema, references []Reference) uuid.UUID {
 // checkNeeds refuses a schema whose references are too dear to parse.
 func (s *Set) checkNeeds(schema *Schema, needs []shred.Reference) error {
 	if len(needs) > maxReferences {
-		return fmt.Errorf("%w: it needs more than %d other schemas", shred.ErrInvalid, maxReferences)
+		return fmt.Errorf("%w: it needs more than %d other schemas", evolve.ErrInvalid, maxReferences)
 	}
 	if textBytes(needs) > maxNeededBytes {
-		return fmt.Errorf("%w: the schemas that it needs have more than %d bytes", shred.ErrInvalid, maxNeededBytes)
+		return fmt.Errorf("%w: the schemas that it needs have more than %d bytes", evolve.ErrInvalid, maxNeededBytes)
 	}
 	if schema.Type != shred.Avro {
 		return nil
@@ -102,7 +103,7 @@ func (s *Set) checkNeeds(schema *Schema, needs []shred.Reference) error {
 		parsedBytes += len(target.Text) + textBytes(s.needs(target))
 	})
 	if parsedBytes > maxNeededBytes {
-		return fmt.Errorf("%w: the schemas that it needs, each with those that it needs in turn, have more than %d bytes", shred.ErrInvalid, maxNeededBytes)
+		return fmt.Errorf("%w: the schemas that it needs, each with those that it needs in turn, have more than %d bytes", evolve.ErrInvalid, maxNeededBytes)
 	}
 	return nil
 }
@@ -165,7 +166,7 @@ func (s *Set) checkNames(schema *Schema) (err error) {
 			first[r.Name] = r
 		} else if s.byID[other.ID].Text != target.Text {
 			err = fmt.Errorf("%w: it needs both version %d of %s and version %d of %s as %q; make all its references use the same",
-				shred.ErrInvalid, other.Version, other.Subject, r.Version, r.Subject, r.Name)
+				evolve.ErrInvalid, other.Version, other.Subject, r.Version, r.Subject, r.Name)
 		}
 	})
 	return err

@@ -17,7 +17,7 @@ import (
 )
 
 // Why a request is refused. Nothing has changed. A schema that does not parse
-// gives shred.ErrInvalid.
+// gives evolve.ErrInvalid.
 var (
 	ErrNoSubject         = errors.New("subject not found")
 	ErrNoVersion         = errors.New("version not found")

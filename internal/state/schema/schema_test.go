@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	kafka "github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -147,7 +148,7 @@ func TestASchemaThatATableCannotTakeIsRegisteredAndHoldsUpNoOther(t *testing.T) 
 	must(r.Register(ctx, "orders-value", record("a", "City?")))
 	must(r.Register(ctx, "orders-value", record("a", "z?")))
 	orders := must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
-	stored := must(shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 99, Text: record("city", "zone").Text}}))
+	stored := must(evolve.Evolve(shred.Layout{}, []shred.Schema{{ID: 99, Text: record("city", "zone").Text}}))
 	must(r.cfg.Cluster.Commit(ctx, cluster.NoObjects, must(index.ReadTable(ctx, r.cfg.Catalog, orders.ID)).SetLayout(stored)))
 
 	must(r.Register(ctx, "orders-value", record("a", "Zone?")))

@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/idl"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -47,7 +48,7 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	s := r.Current()
 	foreignKeys := s.foreignKeys(old, sighted)
 	sighted = slices.DeleteFunc(slices.Clone(sighted), func(seen *shred.Sighted) bool { return seen.ByKey })
-	old = old.WithoutSchemas(r.plannedForOthers(s, topicName, old))
+	old = evolve.WithoutSchemas(old, r.plannedForOthers(s, topicName, old))
 	layout, err := r.evolveValues(s, topicName, owner, old, sighted)
 	if err != nil || !layout.Extra {
 		return layout, err
@@ -87,7 +88,7 @@ func (r *Registry) withKeys(s *Set, topicName string, owner topic.ID, l shred.La
 		given := s.forTable(v.ID, schema)
 		grown, err := l, s.checkStored(given)
 		if err == nil {
-			grown, err = l.WithKey(given, version, schema.GUID, schema.confluentGUID)
+			grown, err = evolve.WithKey(l, given, version, schema.GUID, schema.confluentGUID)
 		}
 		if err == nil && keyBytes(grown) > maxKeyBytes {
 			err = fmt.Errorf("with its other versions, describing it takes more than %d bytes", maxKeyBytes)
@@ -151,7 +152,7 @@ func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old sh
 		if !wanted || seen.NamesNewMessage(old, named) && s.checkStored(named) == nil {
 			triedBytes += len(named.Text) + textBytes(named.References)
 			var fits bool
-			named, fits = seen.Try(named)
+			named, fits = evolve.Try(seen, named)
 			wanted = wanted || fits
 		}
 		if named.GUID != found.GUID {
@@ -169,13 +170,13 @@ func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old sh
 	}
 	relatable := s.relatable(layout, topicName+valueSuffix)
 	r.orderElsewhere(s, topicName, relatable)
-	related := shred.Relate(old, layout, relatable)
+	related := evolve.Relate(old, layout, relatable)
 	if fillBytes(related) > maxFillBytes {
 		related, _ = related.Packed()
 	}
 	if fillBytes(related) > maxFillBytes {
 		r.cfg.Logger.Error("a topic has too many schemas; the newest aliases and defaults fill no columns, and those lose their names", "topic", topicName)
-		return related.WithoutNewFills(old), nil
+		return evolve.WithoutNewFills(related, old), nil
 	}
 	return related, nil
 }
@@ -196,7 +197,7 @@ func planBytes(l shred.Layout) int {
 	return len(envelope.JSON(l))
 }
 
-// relatable returns the schemas that shred.Relate needs, by id, with their order in a subject.
+// relatable returns the schemas that evolve.Relate needs, by id, with their order in a subject.
 func (s *Set) relatable(l shred.Layout, name string) map[int]shred.Schema {
 	schemas := map[int]shred.Schema{}
 	add := func(id ID, version int) {
@@ -281,29 +282,29 @@ type refusal struct {
 	extra  bool
 }
 
-// grow is shred.Evolve without the schemas that do not fit.
+// grow is evolve.Evolve without the schemas that do not fit.
 func grow(old shred.Layout, schemas []shred.Schema, refuse func(shred.Schema, error)) (shred.Layout, error) {
-	if layout, err := evolve(old, schemas); err == nil {
+	if layout, err := evolveWithin(old, schemas); err == nil {
 		return layout, nil
 	}
 	var taken []shred.Schema
 	trial := old
 	for _, s := range schemas {
 		var err error
-		if trial, err = evolve(trial, []shred.Schema{s}); err != nil {
+		if trial, err = evolveWithin(trial, []shred.Schema{s}); err != nil {
 			refuse(s, err)
 		} else {
 			taken = append(taken, s)
 		}
 	}
-	return shred.Evolve(old, taken)
+	return evolve.Evolve(old, taken)
 }
 
-// evolve is shred.Evolve within maxLayoutBytes.
-func evolve(old shred.Layout, schemas []shred.Schema) (shred.Layout, error) {
-	layout, err := shred.Evolve(old, schemas)
+// evolveWithin is evolve.Evolve within maxLayoutBytes.
+func evolveWithin(old shred.Layout, schemas []shred.Schema) (shred.Layout, error) {
+	layout, err := evolve.Evolve(old, schemas)
 	if err == nil && len(layout.Plans) > len(old.Plans) && planBytes(layout) > maxLayoutBytes {
-		return old, fmt.Errorf("%w: with all earlier versions, describing the table takes more than %d bytes", shred.ErrNotTable, maxLayoutBytes)
+		return old, fmt.Errorf("%w: with all earlier versions, describing the table takes more than %d bytes", evolve.ErrNotTable, maxLayoutBytes)
 	}
 	return layout, err
 }
@@ -332,7 +333,7 @@ func (s *Set) tableSchemas(name string, owner topic.ID) (schemas []shred.Schema)
 }
 
 // otherPlanned returns the Avro schemas that a layout has, and listed lacks. They add
-// nothing to it, but tell shred.Evolve what its columns mean.
+// nothing to it, but tell evolve.Evolve what its columns mean.
 func (s *Set) otherPlanned(l shred.Layout, listed []shred.Schema) (schemas []shred.Schema) {
 	isListed := map[int]bool{}
 	for _, schema := range listed {
@@ -385,5 +386,5 @@ func (s *Set) checkValues(subject string, c candidate) error {
 		return nil
 	}
 	// An id keeps the first spelling that was registered, and the table will be given that.
-	return shred.Check(s.forTable(1, cmp.Or(s.byGUID[c.GUID], c.Schema)))
+	return evolve.Check(s.forTable(1, cmp.Or(s.byGUID[c.GUID], c.Schema)))
 }

@@ -5,13 +5,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 )
 
 func TestATombstoneDoesNotCountAsUnfit(t *testing.T) {
-	layout, err := shred.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"properties":{"n":{"type":"integer"}}}`}})
+	layout, err := evolve.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"properties":{"n":{"type":"integer"}}}`}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/infer"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -127,9 +128,9 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 	case survey == nil:
 		next = next.WithUnknownLeftovers()
 	case columns == topic.ColumnsAuto:
-		next = shred.Infer(next, survey)
+		next = infer.Infer(next, survey)
 	default:
-		next = shred.NoteLeftovers(next, survey)
+		next = infer.NoteLeftovers(next, survey)
 	}
 	if changed || next.Version != old.Version {
 		next.Version = old.Version + 1

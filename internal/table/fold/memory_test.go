@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -50,7 +51,7 @@ func foldTexts(t *testing.T, events int64, textBytes int) (held, reserved int64)
 	}
 	entry := &lane.Entry{Position: 1, Block: segment.Ref{Segment: "segment", Length: int64(len(data))}, BlockBytes: len(block.Data)}
 	entry.Runs[0].End = record.Offset(events)
-	layout, err := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"type":"object","properties":{"text":{"type":"string"}}}`}})
+	layout, err := evolve.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"type":"object","properties":{"text":{"type":"string"}}}`}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 )
@@ -25,7 +26,7 @@ func (sharedSchemas) Evolve(_ string, l tablefile.Layout, sighted []*shred.Sight
 			schemas = append(schemas, shred.Schema{ID: id, Text: text, NamedOnly: true})
 		}
 	}
-	return shred.Evolve(l, schemas)
+	return evolve.Evolve(l, schemas)
 }
 
 // valuesNaming returns one value for each of some schema ids.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -80,7 +81,7 @@ func newUploadScene(t *testing.T, memoryBytes int64, eventBytes int) *uploadScen
 
 func (s *uploadScene) layout() shred.Layout {
 	text := `{"type":"object","properties":` + inEveryField(`{"type":"string"}`) + `}`
-	layout, err := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: text}})
+	layout, err := evolve.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: text}})
 	if err != nil {
 		s.t.Fatal(err)
 	}

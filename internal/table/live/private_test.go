@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -126,7 +127,7 @@ func TestADerivedLayoutGivesNoNameToAColumnWhoseBackfillWasUnderWay(t *testing.T
 
 	lost := b.Table(x)
 	files := shred.Layout{Version: lost.Layout.Version, Typed: lost.Layout.Typed, Extra: true}
-	_, err := b.Catalog.Commit(t.Context(), lost.SetLayout(shred.Derived(shred.Layout{}, files, files.Version+100)))
+	_, err := b.Catalog.Commit(t.Context(), lost.SetLayout(evolve.Derived(shred.Layout{}, files, files.Version+100)))
 	b.Must(err)
 	b.Commit(x)
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -77,7 +78,7 @@ func trips(t *testing.T, options tablefile.Options) (open func() *Engine) {
 
 func tripsIn(t *testing.T, store objstore.Store, options tablefile.Options) (open func() *Engine) {
 	const bucket iceberg.Bucket = "b"
-	layout, err := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: tripSchema}})
+	layout, err := evolve.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: tripSchema}})
 	must(t, err)
 	data, info := tripFile(t, layout, options)
 	plain := filepath.Join(t.TempDir(), "plain.parquet")
