@@ -1,139 +1,291 @@
 package tablefile
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	pinned "github.com/tarnhq/tarn/test/golden"
 )
 
-// These are the causes that the random histories of test/interop have found, each at its smallest.
-
-func TestAnAvroAliasComesBeforeAnotherFieldsName(t *testing.T) {
-	const oneAndTwo, threeAndFour = "\x02\x04", "\x06\x08"
-	table := func(versions ...string) *namedTable {
-		return newNamedTable(t, avroInts(versions...)...).fold("\x01"+oneAndTwo, "\x02"+threeAndFour).backfill()
+func TestOnlyAnAbsentJSONMemberGetsAnAvroDefault(t *testing.T) {
+	for _, c := range []struct{ present, declared, want string }{
+		{`"USD"`, `["string","null"],"default":"EUR"`, "string: USD null EUR"},
+		{`2.5`, `"int","default":7`, "double: 2.5 null 7"},
+		{`true`, `"string","default":"no"`, "string: true null no"},
+		{`[1.5]`, `{"type":"array","items":"int"},"default":[1,2]`, "list: 1.5 null 1,2"},
+	} {
+		newNamedTable(t).fold(`{"a":1,"v":`+c.present+`}`, `{"a":2,"v":null}`, `{"a":3}`).
+			register(avroField("v", c.declared)).want("v", "away").backfill().want("v", c.want).want("a", "double: 1 2 3")
 	}
-	table("price total", "net<price price<total").want("net", "int: 1 3").want("price", "int: 2 4").want("total", "away")
-	table("price total", "net<price=9 price<total=9").want("net", "int: 1 3").want("price", "int: 2 4").want("total", "away")
-	table("price total", "net<price=8 price=9").want("net", "int: 1 3").want("price", "int: 9 4").want("total", "int: 2 null")
-	table("a b", "b<a a<b").want("a", "int: 2 4").want("b", "int: 1 3")
 
-	// A version that has the aliases itself came after the rename.
-	table("a b", "b<a a<b", "b<a a<b c=0").want("a", "int: 2 4").want("b", "int: 1 3")
-	table("price total", "net<price price<total", "net<price price<total c=0").want("net", "int: 1 3").want("price", "int: 2 4")
-	table("price total", "net<price price=0", "net<price").want("net", "int: 1 3")
-	// Only a decoder that goes by names reads these.
-	table("a b", "a<b b").want("a", "int: 1 3").want("b", "int: 2 4")
-
-	newNamedTable(t, avroInts("price total")...).fold("\x01"+oneAndTwo).
-		register(avroInts("net<price price<total")...).want("price", "away").want("net", "away").
-		fold("\x02"+threeAndFour).backfill().want("price", "int: 2 4")
+	item := avroRecord("Item", `{"name":"n","type":"double"},{"name":"at","type":{"type":"long","logicalType":"timestamp-millis"},"default":5}`)
+	newNamedTable(t).fold(`{"items":[{"n":1},null,{"n":2}]}`, `{"items":[]}`).register(avroField("items", `{"type":"array","items":`+item+`}`)).
+		backfill().fold(`{"items":[{"n":3,"at":9}]}`).want("items", "list: 1,5000,2,5000 null 3!")
 }
 
-func TestAnAvroFieldThatMatchesTwoOfAWritersGetsNoName(t *testing.T) {
-	newNamedTable(t, avroInts("price total", "total<price")...).fold("\x01\x02\x04", "\x02\x06").backfill().
-		want("price", "away").want("total", "away").wantReason("total", "price_int, total_int").
-		register(avroInts("total")...).backfill().want("total", "int: 2 3")
+func TestRowsOfAnotherFormatGetOnlyDeclaredDefaults(t *testing.T) {
+	newNamedTable(t, protobufVersion("int32 a = 1;")).fold("\x01\x00\x08\x01").register(avroInts("a tip=7")...).backfill().want("tip", "int: 7")
+	newNamedTable(t, avroInts("a")...).fold("\x01\x02").register(protobufVersion("int32 a = 1; int32 tip = 2;")).backfill().want("tip", "int: null")
 
-	both := avroVersion(`{"name":"c","type":"int","aliases":["a","b"]}`)
-	newNamedTable(t, avroInts("a b")...).register(both).fold("\x01\x02\x04", "\x02\x06").backfill().want("c", "away")
-	// Here b has been a, so the a beside it is a newer field.
-	newNamedTable(t, avroInts("a", "a=0 b<a")...).register(both).fold("\x01\x02", "\x02\x04\x06", "\x03\x08").backfill().want("c", "int: 1 3 4")
+	// A JSON Schema has no defaults, and is then the reader.
+	newNamedTable(t).fold(`{"a":1}`).register(avroInts("tip=7")...).backfill().want("tip", "int: 7").
+		register(jsonField("tip", `{"type":"integer"}`)).backfill().want("tip", "long: null")
 }
 
-func TestACopyIsMadeAgainOnceItsColumnIsWidened(t *testing.T) {
-	const large = 1 << 40
-	newNamedTable(t, protobufVersion("int32 a = 1;"), protobufVersion("int64 b = 1;")).
-		fold(string(binary.AppendUvarint([]byte("\x02\x00\x08"), large))).backfill().
-		register(protobufVersion("int64 a = 1;")).want("a", "away").backfill().want("a", "long: 1.099511627776e+12")
-
-	newNamedTable(t, avroField("n", `"int"`), avroField("n", `"float"`)).fold(firstVersionsLong(1<<24+1)).backfill().want("n", "float: 1.6777216e+07").
-		register(avroField("n", `"double"`)).backfill().want("n", "double: 1.6777217e+07")
+func TestARenamedMemberOfARenamedStructReachesRowsOfJSON(t *testing.T) {
+	place := avroRecord("Place", `{"name":"city","type":"string","aliases":["town"]},{"name":"floor","type":"int","default":4}`)
+	newNamedTable(t).fold(`{"at":{"town":"Oslo"}}`, `{"at":null}`).register(avroField("place", place+`,"aliases":["at"]`)).
+		backfill().want("place.city", "string: Oslo null").want("place.floor", "int: 4 null").want("at", "away")
 }
 
-func TestARowOfAFormerFormatIsNotConvertedByThatFormatsDecoder(t *testing.T) {
-	newNamedTable(t, protobufVersion("bool n = 1;"), protobufVersion("int32 n = 1;")).fold("\x01\x00\x08\x01").backfill().want("n", "int: 1").
-		register(avroField("n", `"int"`)).backfill().want("n", "away").want("n_string", "string: true")
+func TestAnEnumShowsTheSymbolsThatItsNewestReadersGet(t *testing.T) {
+	const enum = `{"type":"enum","name":"S","symbols":[%s],"default":"OTHER"}`
+	newNamedTable(t, avroField("s", fmt.Sprintf(enum, `"OTHER","NEW","LOST"`))).fold("\x01\x02", "\x01\x04").
+		register(avroField("s", fmt.Sprintf(enum, `"NEW","OTHER"`))).want("s", "away").fold("\x02\x00").backfill().want("s", "string: NEW OTHER NEW")
+
+	const states = "enum S { NEW = 0; %s = 1; } repeated S s = 1;"
+	newNamedTable(t, protobufVersion(fmt.Sprintf(states, "SETTLED"))).fold("\x01\x00\x08\x01\x08\x00").
+		register(protobufVersion(fmt.Sprintf(states, "PAID"))).want("s", "away").backfill().want("s", "list: PAID,NEW")
 }
 
-func TestJSONShowsInTheBranchOfItsTypeOnceItsFieldIsAUnion(t *testing.T) {
-	union := avroField("n", `["null","long","string"]`)
-	newNamedTable(t).fold(`{"n":7}`, `{"n":8}`, `{"n":"x"}`, `{"n":null}`, `{"n":true}`).register(union).fold("\x01\x02\x12").want("n", "away").
-		backfill().want("n.long", "double: 7 8 null null null! 9").want("n.string", "string: null null x null null! null")
-	newNamedTable(t, jsonField("n", `{"type":"integer"}`)).fold(`{"n":7}`).register(union).fold("\x02\x04\x02a").
-		backfill().want("n.long", "long: 7 null").want("n.string", "string: null a")
-	newNamedTable(t).fold(`{"n":[7,8]}`).register(avroField("n", `{"type":"array","items":["int","string"]}`)).
-		backfill().want("n", "list: 7,8")
-
-	// Nothing tells which of two branches a number is, and there is none for a boolean.
-	newNamedTable(t).fold(`{"n":7}`).register(avroField("n", `["long","double"]`)).backfill().want("n", "away")
-	newNamedTable(t).fold(`{"n":true}`).register(union).backfill().want("n", "away")
-}
-
-func TestAJSONMapAndAnObjectShowEachOthersMembers(t *testing.T) {
-	numbers := jsonField("n", `{"type":"object","additionalProperties":{"type":"integer"}}`)
-	object := func(kind string) shred.Schema {
-		return jsonField("n", `{"type":"object","properties":{"a":{"type":"`+kind+`"}}}`)
+func TestAVersionThatChangesNothingForOldRowsTakesNoNameAway(t *testing.T) {
+	const state = `{"name":"s","type":{"type":"enum","name":"S","symbols":["A"%s]},"default":"A"}`
+	x := newNamedTable(t, avroVersion(intPrice)).fold("\x01\x02").
+		register(avroVersion(intPrice + `,{"name":"tip","type":"int","default":7},` + fmt.Sprintf(state, ""))).backfill()
+	refilled := x.layout.Refilled()
+	x.register(avroVersion(intPrice+`,{"name":"tip","type":"long","default":7},`+fmt.Sprintf(state, `,"B"`))).
+		want("tip", "long: 7").want("s", "string: A")
+	if x.layout.Refilled() != refilled {
+		t.Errorf("all rows are to be read again: %+v", x.layout.Refills)
 	}
-	newNamedTable(t, numbers).fold("\x01"+`{"n":{"a":1,"b":5}}`).register(object("integer")).fold("\x02"+`{"n":{"a":2}}`).
-		want("n", "away").backfill().want("n.a", "long: 1 2")
-	newNamedTable(t, object("integer")).fold("\x01"+`{"n":{"a":1}}`).register(numbers).fold("\x02"+`{"n":{"b":2}}`).
-		backfill().want("n", "map: 1 2")
 
-	// A value that its own schema allows is never left out under a name.
-	newNamedTable(t, numbers).fold("\x01"+`{"n":{"a":1}}`).register(object("boolean")).backfill().want("n.a", "away").want("n.a_string", "string: 1")
-	newNamedTable(t, object("boolean")).fold("\x01"+`{"n":{"a":true}}`).register(numbers).backfill().want("n", "away")
+	// Another default does change them.
+	x.register(avroInts("price tip=8")...).want("tip", "away").backfill().want("tip", "long: 8")
 }
 
-func TestAnIDThatIsDeclaredAnIntegerIsNeverText(t *testing.T) {
-	const large = `{"id":1152921504606846977}`
-	number, integer := jsonField("id", `{"type":"number"}`), jsonField("id", `{"type":"integer"}`)
-	newNamedTable(t, number).fold("\x01"+`{"id":1.5}`).register(integer).fold("\x02"+large).backfill().want("id", "away")
-	newNamedTable(t, number).fold("\x01"+`{"id":2}`).register(integer).fold("\x02"+large).backfill().want("id", "long: 2 1.152921504606847e+18")
+// The second edition bound both units to one column.
+func TestAnUpgradeTakesTwoUnitsOfTimeApart(t *testing.T) {
+	version := func(title string) shred.Schema {
+		return jsonField("opens", `{"type":"integer"`+title+`}`)
+	}
+	x := newNamedTable(t, version(""), version(" ")).fold("\x01"+`{"opens":7}`, "\x02"+`{"opens":8000}`).want("opens", "long: 7 8000")
+	x.layout.Edition = 2
+	x.versions = []shred.Schema{version(`,"title":"io.debezium.time.Time"`), version(`,"title":"io.debezium.time.MicroTime"`)}
+	x.register().backfill().want("opens", "away").want("opens_long_2", "long: null 8000").want("opens_long", "long: 7 null")
 }
 
-func TestAStoredFillLeavesOutTheZerosOfAFieldThatGainedPresence(t *testing.T) {
-	x := newNamedTable(t, protobufVersion("int32 n = 1; string s = 2;"), protobufVersion("optional int32 n = 1; optional string s = 2;"))
-	made := must(json.Marshal(x.layout))
+func TestAStoredLayoutKeepsWhatItsDecodersDecided(t *testing.T) {
+	const enum = `{"name":"s","type":{"type":"enum","name":"S","symbols":[%s],"default":"OTHER"}}`
+	x := newNamedTable(t).fold(`{"fee":1.5,"qty":2.5}`, `{"fee":2.5}`).register(
+		avroVersion(`{"name":"fee","type":"long"},`+fmt.Sprintf(enum, `"LOST","OTHER"`)),
+		avroVersion(`{"name":"cost","type":"long","aliases":["fee"]},{"name":"qty","type":"int","default":7},`+fmt.Sprintf(enum, `"OTHER"`)),
+	).unframed(shred.ValueSchema{ID: 1})
+	stored := pinned.File(t, "decoders-v5.layout", must(json.Marshal(x.layout)))
 	x.layout = Layout{}
-	check(t, json.Unmarshal(pinned.File(t, "unset-v6.layout", made), &x.layout))
-	x.fold("\x01\x00", "\x01\x00\x08\x07\x12\x01a", "\x02\x00\x08\x00").want("n", "int: null 7 0").want("s", "string: null a null")
+	check(t, json.Unmarshal(stored, &x.layout))
+	x.foldAsTheyAre("\x06\x00").backfill().want("fee", "away").
+		want("cost", "double: 1.5 2.5 3").want("qty", "double: 2.5 7 7").want("s", "string: null null OTHER")
 }
 
-func TestAStoredEchoShowsJSONInAUnion(t *testing.T) {
-	x := newNamedTable(t, jsonField("n", `{"type":"integer"}`), avroField("n", `["long","string"]`))
-	made := must(json.Marshal(x.layout))
-	x.layout = Layout{}
-	check(t, json.Unmarshal(pinned.File(t, "union-echo-v6.layout", made), &x.layout))
-	x.fold("\x01"+`{"n":7}`).want("n.long", "long: 7")
+func TestAJSONNameThatProtobufRenamesToAnotherOfItsMembersIsWithheld(t *testing.T) {
+	newNamedTable(t).fold(`{"total":true}`, `{"stops":true}`).register(protobufVersion("bool total = 1;"), protobufVersion("bool stops = 1;")).
+		backfill().want("total", "away").want("stops", "away")
 }
 
-func TestAProtobufRenameAcrossVersionsThatCannotBeReadGivesNeitherName(t *testing.T) {
-	relate := func(between int, tooDear bool) *namedTable {
-		byID := map[int]shred.Schema{}
-		add := func(fields string) shred.Schema {
-			s := protobufVersion(fields)
-			s.ID = len(byID) + 1
-			s.Version = s.ID
-			s.TooDear = func() bool { return tooDear && s.ID == 2 }
-			byID[s.ID] = s
-			return s
-		}
-		first := add("optional int32 retries = 2;")
-		for i := range between {
-			add(fmt.Sprintf("optional int32 retries = 2; int32 f%d = 3;", i))
-		}
-		last := add("optional int32 cents = 2;")
-		x := newNamedTable(t)
-		x.layout = evolve.Relate(x.layout, must(evolve.Evolve(x.layout, []shred.Schema{first, last})), byID)
-		return x.fold("\x01\x00\x10\x03")
+func TestADefaultOfNullIsADefault(t *testing.T) {
+	const nullable = `["null","int"],"default":null`
+	newNamedTable(t, avroInts("a", "a tip=6")[0], avroInts("a tip=6")[0], avroField("tip", nullable)).fold("\x01\x02").want("tip", "int: null")
+	newNamedTable(t, append(avroInts("fee", "cost<fee"), avroField("cost", nullable))...).fold("\x01\x02").want("cost", "int: null")
+}
+
+func TestANameIsOnTextOnlyIfItsNewestTypeIsText(t *testing.T) {
+	newNamedTable(t, avroField("total", `"string"`)).fold("\x01\x029").register(avroField("total", `"int"`)).fold("\x02\xc8\x01").backfill().
+		want("total", "away").wantReason("total", "look for its values in total_string").want("total_string", "string: 9 100").
+		register(avroVersion(`{"name":"total","type":"string"} `)).backfill().want("total", "string: 9 100")
+	newNamedTable(t, jsonField("tags", `{"type":"string"}`), jsonField("tags", `{"items":{"type":"string"}}`)).want("tags", "away")
+
+	newNamedTable(t, avroField("id", `"string"`), avroField("id", `"long"`)).want("id", "away")
+
+	newNamedTable(t).fold(`{"tip":1}`).register(protobufVersion("uint64 tip = 1;")).backfill().want("tip", "away")
+
+	// Two types of event do not read each other.
+	refund := shred.Schema{Text: avroRecord("Refund", `{"name":"total","type":"int"}`)}
+	newNamedTable(t, avroField("total", `"string"`), refund).fold("\x01\x02a", "\x02\x02").want("total", "string: a 1")
+}
+
+func TestAnEmptyDefaultOfAListTakesNoNameFromItsMembers(t *testing.T) {
+	items := `{"type":"array","items":` + avroRecord("Item", `{"name":"n","type":"long"}`) + `},"default":[]`
+	newNamedTable(t).fold(`{"items":[{"n":1}]}`, `{"a":1}`).register(avroField("items", items)).backfill().want("items", "list: 1 null")
+	x := newNamedTable(t).fold(`{"items":[{"n":1}]}`).register(avroField("items", items))
+	if _, away := x.layout.Shown(shred.Naming{}); len(away) > 0 {
+		t.Errorf("%+v are away", away)
 	}
-	relate(3, false).want("retries", "away").want("cents", "int: 3")
-	relate(3, true).want("retries", "away").want("cents", "away")
-	relate(1100, false).want("retries", "away").want("cents", "away").wantReason("cents", "retries_int, cents_int")
+}
+
+func TestAnIntegerThatAGuessedDoubleWouldRoundMovesItsNameToALong(t *testing.T) {
+	const large = 1<<60 + 1
+	for schema, value := range map[*shred.Schema]string{
+		new(jsonField("n", `{"type":"integer"}`)): fmt.Sprintf(`{"n":%d}`, large),
+		new(avroField("n", `"long"`)):             firstVersionsLong(large),
+	} {
+		x := newNamedTable(t).fold(`{"n":12}`).register(*schema).backfill().want("n", "double: 12").
+			fold(value).backfill().want("n", fmt.Sprint("long: 12 ", float64(large)))
+		newNamedTable(t).fold(`{"n":1.5}`).register(*schema).fold(value).backfill().want("n", "away")
+		if rows := readRows(t, x.files[1].data); rows[0].unfit {
+			t.Errorf("got %+v", rows)
+		}
+	}
+}
+
+func TestAStoredLayoutStillWrapsAValueAndFillsItsZero(t *testing.T) {
+	x := newNamedTable(t, avroField("n", `"int"`), avroField("n", `["string","int"]`), protobufVersion("optional int32 tip = 1;"), protobufVersion("int32 tip = 1;"))
+	stored := pinned.File(t, "wraps-v5.layout", must(json.Marshal(x.layout)))
+	x.layout = Layout{}
+	check(t, json.Unmarshal(stored, &x.layout))
+	x.fold("\x01\x12", "\x03\x00").want("n.int", "int: 9 null").want("tip", "int: null 0")
+}
+
+func TestAValueIsInItsBranchOnceItsFieldIsAUnion(t *testing.T) {
+	place := avroRecord("Place", `{"name":"lat","type":"int"},{"name":"tags","type":{"type":"array","items":"int"}}`)
+	grown := avroRecord("Place", `{"name":"north","type":"double","aliases":["lat"]},{"name":"floor","type":"int","default":4}`)
+	list := func(of string) string { return `{"type":"array","items":` + of + `}` }
+	for _, c := range []struct {
+		first, second string
+		older         []string
+		want          map[string]string
+	}{
+		{`"int"`, `["string","int"]`, []string{"\x12"}, map[string]string{"n.int": "int: 9", "n.string": "string: null"}},
+		{`["null","int"]`, `["null","string","long"]`, []string{"\x02\x12", "\x00"}, map[string]string{"n.long": "long: 9 null"}},
+		{list(`"int"`), `["string",` + list(`"long"`) + `]`, []string{"\x04\x02\x04\x00", "\x00"}, map[string]string{"n.array": "list: 1,2 null"}},
+		{list(`["null","int"]`), list(`["null","string","int"]`), []string{"\x04\x00\x02\x04\x00"}, map[string]string{"n": "list: 2"}},
+		{`["null",` + place + `]`, `["null","string",` + place + `]`, []string{"\x02\x02\x02\x06\x00", "\x00"}, map[string]string{"n.Place": "struct: 1,3 null"}},
+		{place, `["string",` + grown + `]`, []string{"\x02\x00"}, map[string]string{"n.Place.north": "double: 1", "n.Place.floor": "int: 4"}},
+		{`"boolean"`, `["string","int"]`, []string{"\x01"}, map[string]string{"n": "away"}},
+	} {
+		t.Run(c.second, func(t *testing.T) {
+			x := newNamedTable(t, avroField("n", c.first))
+			for _, value := range c.older {
+				x.fold("\x01" + value)
+			}
+			x.register(avroField("n", c.second)).backfill()
+			for name, want := range c.want {
+				x.want(name, want)
+			}
+		})
+	}
+}
+
+func TestAUnionThatLacksAFormerTypeSaysWhereItsValuesAre(t *testing.T) {
+	newNamedTable(t, avroField("n", `"boolean"`), avroField("n", `["string","int"]`)).fold("\x01\x01").
+		wantReason("n", "no branch for a type that it has had; look for its values in n_boolean, n_incomplete").want("n_boolean", "boolean: 1")
+}
+
+func TestAnAbsentProtobufFieldShowsItsReadersDefault(t *testing.T) {
+	for kind, want := range map[string]string{"uint64": "decimal(20, 0): ", "int32": "int: 0 1", "S": "string: NEW PAID"} {
+		version := func(label string) shred.Schema {
+			return protobufVersion("enum S { NEW = 0; PAID = 1; } " + label + kind + " n = 1;")
+		}
+		x := newNamedTable(t, version("optional ")).fold("\x01\x00", "\x01\x00\x08\x01").register(version("")).want("n", "away").backfill()
+		if kind == "uint64" {
+			want += string(make([]byte, 9)) + " " + string(make([]byte, 8)) + "\x01"
+		}
+		x.want("n", want)
+	}
+
+	// No cell tells whether the old default was sent.
+	proto2 := func(n string) shred.Schema {
+		return shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto2"; message R { optional int32 n = 1 [default = ` + n + `]; }`}
+	}
+	newNamedTable(t, proto2("3"), proto2("5")).fold("\x01\x00").want("n", "away")
+	noDefault := shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto2"; message R { optional int32 n = 1; }`}
+	newNamedTable(t, proto2("3"), noDefault).fold("\x01\x00").want("n", "away")
+}
+
+// No encoder writes the zero of a field without presence, so a reader that has presence finds nothing there.
+func TestAnAbsentProtobufFieldIsNullOnceItsReaderHasPresence(t *testing.T) {
+	const enum = "enum S { NEW = 0; PAID = 1; } "
+	for _, c := range []struct{ first, second, present, want string }{
+		{"int32 n = 1;", "optional int32 n = 1;", "\x08\x04", "int: null 4 null"},
+		{"int32 n = 1;", "oneof one { int64 n = 1; }", "\x08\x04", "long: null 4 null"},
+		{"uint64 n = 1;", "optional uint64 n = 1;", "\x08\x01", "decimal(20, 0): null " + string(make([]byte, 8)) + "\x01 null"},
+		{"double n = 1;", "optional double n = 1;", "\x09" + fiveAndAHalf, "double: null 5.5 null"},
+		{"bool n = 1;", "optional bool n = 1;", "\x08\x01", "boolean: null 1 null"},
+		{"string n = 1;", "optional string n = 1;", "\x0a\x02\"\"", `string: null "" null`},
+		{"bytes n = 1;", "optional bytes n = 1;", "\x0a\x01a", "binary: null a null"},
+		{"int32 n = 1;", "optional string n = 1;", "\x08\x04", "string: null 4 null"},
+		{"int32 m = 1;", "optional int32 n = 1;", "\x08\x04", "int: null 4 null"},
+		{enum + "S n = 1;", enum + "optional S n = 1;", "\x08\x01", "string: null PAID null"},
+		{enum + "S n = 1;", "enum S { NONE = 0; SOLD = 1; } optional S n = 1;", "\x08\x01", "string: null SOLD null"},
+	} {
+		t.Run(c.second, func(t *testing.T) {
+			newNamedTable(t, protobufVersion(c.first)).fold("\x01\x00", "\x01\x00"+c.present).
+				register(protobufVersion(c.second)).want("n", "away").fold("\x02\x00").backfill().want("n", c.want)
+		})
+	}
+
+	// A zero that was sent stays, and the others return when presence is dropped again.
+	without, with := protobufVersion("int32 n = 1;"), protobufVersion("optional int32 n = 1;")
+	newNamedTable(t, without, with).fold("\x01\x00", "\x02\x00", "\x02\x00\x08\x00").want("n", "int: null null 0").
+		register(without).backfill().want("n", "int: 0 0 0")
+
+	// A row has the field, though its own schema lacks it.
+	newNamedTable(t, protobufVersion("int32 id = 2;")).fold("\x01\x00", "\x01\x00\x08\x04").
+		register(without).backfill().want("n", "int: 0 4").register(with).backfill().want("n", "int: null 4").
+		fold("\x01\x00\x08\x05").want("n", "int: null 4 5")
+}
+
+func TestAProtobufRowKeepsItsOwnNullOrZeroUnderAnotherFormat(t *testing.T) {
+	without, with, avro := protobufVersion("int32 n = 1;"), protobufVersion("optional int32 n = 1;"), avroField("n", `"int","default":5`)
+	newNamedTable(t, with, without).fold("\x01\x00").want("n", "int: 0").register(avro).backfill().want("n", "int: null")
+	newNamedTable(t, without, with).fold("\x01\x00").want("n", "int: null").register(avro).backfill().want("n", "int: 0")
+}
+
+func TestBytesInARecordThatBecomesAStringAreBase64(t *testing.T) {
+	newNamedTable(t, avroField("n", avroRecord("Blob", `{"name":"b","type":"bytes"}`))).fold("\x01\x04\xff\x00").
+		register(avroField("n", `"string"`)).backfill().want("n", `string: {"b":"/wA="}`)
+}
+
+func TestBytesInAUnionThatBecomesAStringAreTheirText(t *testing.T) {
+	newNamedTable(t, avroField("n", `["bytes","long"]`)).fold("\x01\x00\x04ab", "\x01\x02\x0e", "\x01\x00\x02\xff").
+		register(avroField("n", `"string"`)).backfill().want("n", "string: ab 7 null!")
+}
+
+func TestADeclaredNumberIsNoTextThoughItsNameIsThatOfAnID(t *testing.T) {
+	newNamedTable(t, protobufVersion("uint64 order_id = 1;")).fold("\x01\x00\x08\x09").
+		register(avroField("order_id", `"float"`)).backfill().want("order_id", "away").want("order_id_string", "string: 9")
+	newNamedTable(t, jsonField("user_id", `{"type":"array","items":{"type":"number"}}`)).
+		fold(`{"user_id":[9007199254740993,2.5]}`).backfill().want("user_id", "away")
+}
+
+// A running streaming read goes by the column that had the name when it began.
+func TestAColumnThatWasMadeForANameIsStillFilledOnceThatHasMovedOn(t *testing.T) {
+	newNamedTable(t, avroField("n", `"float"`), avroField("n", `"long"`)).fold("\x02\x02").want("n", "double: 1").
+		register(avroField("n", `"string"`)).fold("\x02\x04").backfill().want("n", "string: 1 2").want("n_double", "double: 1 2")
+}
+
+func TestANullStaysNullInARecordThatEntersAUnion(t *testing.T) {
+	inner := `{"name":"place","type":["null",` + avroRecord("Inner", `{"name":"lat","type":"int"}`) + `],"default":null}`
+	outer := avroRecord("Outer", inner+`,{"name":"n","type":"int"}`)
+	x := newNamedTable(t, avroField("place", outer)).fold("\x01\x00\x02", "\x01\x02\x06\x04").
+		register(avroField("place", `["null",`+outer+`,"string"]`)).backfill().want("place.Outer.place.lat", "int: null 3")
+	x.want("place.Outer.n", "int: 1 2")
+
+	// The list has a null, a record with a null in it, and a whole one.
+	list := func(branches string) shred.Schema {
+		return avroField("place", `{"type":"array","items":["null",`+branches+`]}`)
+	}
+	items := func(branch string) string {
+		return "\x06" + "\x00" + branch + "\x00\x02" + branch + "\x02\x06\x04" + "\x00"
+	}
+	newNamedTable(t, list(outer)).fold("\x01" + items("\x02")).register(list(`"string",` + outer)).fold("\x02" + items("\x04")).
+		backfill().wantFilesAlikeInLastBranch("place")
+}
+
+func TestARenamedJSONNumberMovesToALongToo(t *testing.T) {
+	renamed := avroField("m", `"long","aliases":["n"]`)
+	newNamedTable(t).fold(`{"n":12}`).register(renamed).backfill().want("m", "double: 12").
+		fold(firstVersionsLong(1<<60+1)).backfill().want("m", fmt.Sprint("long: 12 ", float64(1<<60))).
+		fold(`{"n":1.5}`).backfill().want("m", "away")
 }
