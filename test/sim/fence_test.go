@@ -38,7 +38,7 @@ var fences = []struct {
 
 // keyKinds tell writes apart.
 var keyKinds = strings.Fields(`cluster/horizon producer-ids topics/ schemas/ access/ band/ checkpoint/
-	table/ layout/ proposal/ groups/ routes/plan traffic/ weights/ pulse/ transcript/`)
+	table/ layout/ proposal/ groups/ routes/plan traffic/ weights/ pulse/ transcript/ txn/`)
 
 // A fenceProbe is a catalog that tries each write against each fence before it
 // lets it through. Nodes never see the fences, so it is as if each write had
@@ -119,6 +119,7 @@ func TestEveryKindOfWriteIsRefusedWhenFenced(t *testing.T) {
 		time.Sleep(5 * time.Second)
 
 		w.writeAsClients(t)
+		w.newTransactor(t, "x", time.Minute)
 		w.writeAsASecuredBroker(t)
 		time.Sleep(time.Minute) // for the sweep to drop the deleted topic's keys
 
@@ -129,7 +130,7 @@ func TestEveryKindOfWriteIsRefusedWhenFenced(t *testing.T) {
 			"an append": "band/", "a checkpoint": "band/ checkpoint/", "a layout": "layout/", "a proposal": "proposal/",
 			"a table's commit": "table/ proposal/", "DeleteRecords": "table/", "a deleted topic's keys": "band/ checkpoint/ table/ layout/ proposal/",
 			"a group": "groups/", "the routing": "routes/plan", "traffic": "traffic/", "a band's weight": "weights/",
-			"the transcript": "transcript/", "a node's report": "pulse/",
+			"the transcript": "transcript/", "a node's report": "pulse/", "a transaction": "txn/",
 		} {
 			if !probe.refused[kind] {
 				t.Errorf("%s was never written, so never tried; these were: %q", what, slices.Sorted(maps.Keys(probe.refused)))

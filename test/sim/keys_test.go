@@ -15,6 +15,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/internal/cli/check"
@@ -25,6 +26,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/settings"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -85,6 +87,7 @@ func (n *tenant) moveIn() {
 		Entity: kadm.ClientQuotaEntity{{Type: "client-id", Name: new("other")}}, Ops: []kadm.AlterClientQuotaOp{{Key: "producer_byte_rate", Value: 1e6}},
 	}}))
 
+	n.transact()
 	n.writeAsASecuredBroker(n.t)
 	member := must(cluster.Join(ctx, n.catalog, n.store))
 	must(settings.SuperUsers.Agree(ctx, member, settings.Wish[[]string]{}, slog.New(slog.DiscardHandler)))
@@ -96,6 +99,18 @@ func (n *tenant) moveIn() {
 		n.write()
 	}
 	time.Sleep(time.Minute)
+}
+
+// transact commits one event of the topic "paid" and aborts another, and then gives the ledger a snapshot.
+func (n *tenant) transact() {
+	n.create(topic.Spec{Name: "paid", Partitions: 1})
+	x := n.newTransactor(n.t, "x", time.Minute)
+	x.write("paid", "a").commit()
+	x.write("paid", "b").abort()
+	conn := x.coordinator()
+	for n.keysByKind()["txn/base"] == "" {
+		x.want(askRaw[*kmsg.InitProducerIDResponse](conn, &kmsg.InitProducerIDRequest{TransactionalID: new("y"), TransactionTimeoutMillis: 1000}).ErrorCode, nil)
+	}
 }
 
 func eventAt(offset int64) []byte { return fmt.Appendf(nil, `{"n":%d}`, offset) }
@@ -142,6 +157,8 @@ func (n *tenant) requireNothingLost() {
 	if committed, _ := offsets.Lookup("t", 0); err != nil || committed.At != 1 {
 		n.t.Fatalf("the group has %v: %v", offsets, err)
 	}
+	n.wantRows(n.t, "live", "paid", "a")
+	n.newTransactor(n.t, "y", time.Minute)
 }
 
 // stopAndDamage leaves no node running, since those rewrite many keys. It returns "" if there is none of that kind.

@@ -309,7 +309,7 @@ func (w *world) restoredOffsets(t *testing.T) map[int32]int64 {
 	era := cluster.DecodeEra(image.Cluster.Epoch, image.In(cluster.Keys))
 	noted, _, err := groupstore.ReadNotes(ctx, w.store, era, image.In(groupstore.HeadKeys))
 	must(0, err)
-	must(groupstore.Carry(ctx, copied, restored, must(topic.NewSet(image.In(topic.Keys))), "g", noted["g"], 0, endless))
+	must(groupstore.Carry(ctx, copied, restored, must(topic.NewSet(image.In(topic.Keys))), "g", noted.Groups["g"], 0, endless))
 
 	offsets := map[int32]int64{}
 	for p, offset := range must(groupstore.Read(ctx, restored, "g")).Offsets.All() {

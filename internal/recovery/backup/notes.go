@@ -13,18 +13,19 @@ import (
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // searchNotes returns the notes of an era and of later ones, even if a stale listing hides them.
 func (r roller) searchNotes(ctx context.Context, era cluster.Era) ([]objstore.Object, error) {
-	// Notes add only to groups that the catalog has.
+	// Notes add only to groups that the catalog has, and to a ledger that it has begun.
 	anyHead := groupstore.HeadKeys
 	anyHead.KeysOnly = true
 	anyHead.Limit = 1
-	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, anyHead)
-	if err != nil || len(view.Ranges[0]) == 0 {
+	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, anyHead, txn.NewestPage())
+	if err != nil || len(view.Ranges[0])+len(view.Ranges[1]) == 0 {
 		return nil, err
 	}
 
@@ -38,22 +39,41 @@ func (r roller) searchNotes(ctx context.Context, era cluster.Era) ([]objstore.Ob
 	return found.Segments, nil
 }
 
-// rollNotes gives groups the commits that the catalog has lost. known are the result of searchNotes.
-func (r roller) rollNotes(ctx context.Context, era cluster.Era, topics *topic.Set, known []objstore.Object, commit cluster.CommitFunc) error {
+// rollNotes gives groups the commits that the catalog has lost, and the ledger of transactions its pages.
+// known are the result of searchNotes. It reports whether the ledger has changed.
+func (r roller) rollNotes(ctx context.Context, era cluster.Era, topics *topic.Set, known []objstore.Object, commit cluster.CommitFunc) (extended bool, _ error) {
 	heads := groupstore.HeadKeys
 	heads.KeysOnly = true
 	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, heads)
-	if err != nil || len(view.Ranges[0]) == 0 {
-		return err
+	if err != nil || len(view.Ranges[0])+len(known) == 0 {
+		return false, err
 	}
-	groups, unreadable, err := groupstore.ReadNotes(ctx, r.store, era, view.Ranges[0], known...)
+	news, unreadable, err := groupstore.ReadNotes(ctx, r.store, era, view.Ranges[0], known...)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if len(unreadable) > 0 {
-		r.log.Warn("cannot read some notes of offset commits; going on without them", "error", fmt.Sprintf("%.1000v", errors.Join(unreadable...)))
+		r.log.Warn("cannot read some notes of commits; going on without them", "error", fmt.Sprintf("%.1000v", errors.Join(unreadable...)))
 	}
 
+	extended, err = news.Ledger.Extend(ctx, r.cluster.Catalog(), func(step catalog.Txn) error {
+		_, err := commit(ctx, cluster.NoObjects, step)
+		return err
+	})
+	switch {
+	case errors.Is(err, txn.ErrLacksPages):
+		return false, fmt.Errorf("%w: %w", err, cluster.ErrLacksEntries)
+	case damage.Is(err):
+		// Transactions stop until a restore, and that must not stop all else.
+		r.log.Error("cannot check the ledger of transactions against its notes", "error", err)
+	case err != nil:
+		return false, err
+	}
+	return extended, r.rollGroups(ctx, topics, news.Groups, view.Revision, commit)
+}
+
+// rollGroups takes what was noted of groups whose heads were read at a revision.
+func (r roller) rollGroups(ctx context.Context, topics *topic.Set, groups map[string]groupstore.Noted, read catalog.Revision, commit cluster.CommitFunc) error {
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(maxRolledBands)
 	for name, noted := range groups {
@@ -63,7 +83,7 @@ func (r roller) rollNotes(ctx context.Context, era cluster.Era, topics *topic.Se
 				return nil // it must not stop all others
 			}
 			// A coordinator that has written since has had no lapse, so nothing was lost.
-			if err != nil || !group.Exists() || group.Revision() > view.Revision {
+			if err != nil || !group.Exists() || group.Revision() > read {
 				return err
 			}
 			group.Offsets.SetNoted(noted)

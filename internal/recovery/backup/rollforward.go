@@ -61,7 +61,8 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 		return err
 	}
 	topics := topic.ReadableSet(view.Ranges[0])
-	if err := r.rollNotes(ctx, era, topics, notes, commit); err != nil {
+	ledgerExtended, err := r.rollNotes(ctx, era, topics, notes, commit)
+	if err != nil {
 		return err
 	}
 
@@ -77,7 +78,7 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 		}
 	}
 	r.log.Info("no running node could vouch for the catalog, so it was checked against the newest segments", "bands_behind", len(lacking))
-	if len(lacking) == 0 {
+	if len(lacking) == 0 && !ledgerExtended {
 		return nil
 	}
 	err = commitClaims(ctx, lacking, func(ctx context.Context, part catalog.Part) error {

@@ -3,6 +3,7 @@ package groupstore
 // The transcript is written by one node, a few times a second, so commits cannot all wait for it.
 // Instead each coordinator stores a note of what its groups have just committed, and a restore or a
 // roll-forward applies those that are newer than the group it has. See docs/formats/group.md.
+// The ledger of transactions has its pages noted in objects of the same kind.
 
 import (
 	"cmp"
@@ -10,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -22,6 +24,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -37,12 +40,12 @@ const (
 	noteReadTries = 3
 )
 
-var notesFormat = envelope.Format{Tag: "GN", Version: 1}
+var notesFormat = envelope.Format{Tag: "GN", Version: 2, Oldest: 1}
 
 // HeadKeys is the part of Keys with one key for each group, which all its writes rewrite.
 var HeadKeys = catalog.Prefix(headPrefix)
 
-// A Note has some of a group's offsets, as the catalog had them at a revision.
+// A Note has some of a group's offsets, and all that is staged for their partitions, as the catalog had them at a revision.
 type Note struct {
 	Group string
 	// Era tells which history Revision is of. A catalog that was put back gives out the same revisions again.
@@ -59,6 +62,9 @@ func (l *Group) Note(era cluster.Era, partitions map[Partition]bool) Note {
 		if offset, has := l.Offsets.Get(p); has {
 			note.offsets = append(note.offsets, edit{Partition: p, Offset: offset})
 		}
+		if l.Offsets.IsUnstable(p) {
+			note.offsets = append(note.offsets, l.Offsets.stagingOf(p))
+		}
 	}
 	return note
 }
@@ -70,31 +76,62 @@ func (n Note) encode() []byte {
 	return envelope.AppendBytes(b, record{offsets: n.offsets}.encode())
 }
 
-func decodeNotes(data []byte) (notes []Note, _ error) {
-	payload, err := notesFormat.Open(data)
+// sealNotes returns an object, given its encoded Notes. Version 2 begins with a note of the ledger.
+func sealNotes(notes []byte, ledger txn.Note) []byte {
+	pages := ledger.Encode()
+	if pages == nil {
+		return notesFormat.At(1).Seal(notes)
+	}
+	return notesFormat.Seal(append(envelope.AppendBytes(nil, pages), notes...))
+}
+
+func decodeNotes(data []byte) (notes []Note, pages []byte, _ error) {
+	payload, version, err := notesFormat.OpenVersion(data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	r := envelope.NewReader(payload)
+	if version > 1 {
+		pages = r.Bytes()
+	}
 	for r.Len() > 0 {
 		note := Note{Group: string(r.Bytes()), Era: cluster.Era(r.Uvarint()), Revision: catalog.Revision(r.AtMost(math.MaxInt64))}
 		rec, err := decode(r.Bytes())
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		note.offsets = rec.offsets
 		notes = append(notes, note)
 	}
-	return notes, r.Close()
+	return notes, pages, r.Close()
 }
 
-// Noted has the offsets that Notes add to one group.
-type Noted map[Partition]Offset
+// Noted has what the newest Note of each partition says, in one group.
+type Noted map[Partition]notedPartition
 
-// ReadNotes returns what the bucket's Notes add to the groups of a catalog, which is in an era and has some
+type notedPartition struct {
+	offset *Offset // nil if it has only staged ones
+	staged []Staged
+}
+
+// Offset returns the committed one, if a Note has that.
+func (n Noted) Offset(p Partition) (_ Offset, has bool) {
+	if offset := n[p].offset; offset != nil {
+		return *offset, true
+	}
+	return Offset{}, false
+}
+
+// News is what the bucket's Notes add to a catalog.
+type News struct {
+	Groups map[string]Noted
+	Ledger txn.Noted
+}
+
+// ReadNotes returns what the bucket's Notes add to a catalog, which is in an era and has some
 // items of HeadKeys. A group that it lacks was deleted, since none is confirmed before the transcript has it.
 // known are objects to read even if the store does not list them.
-func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads []catalog.Item, known ...objstore.Object) (_ map[string]Noted, unreadable []error, _ error) {
+func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads []catalog.Item, known ...objstore.Object) (all News, unreadable []error, _ error) {
 	objects := map[string]bool{}
 	add := func(object objstore.Object) {
 		if epoch, _, ok := ParseNoteName(object.Name); ok && epoch == era.Epoch() && !chain.IsFence(object) {
@@ -108,7 +145,7 @@ func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads
 	for range 2 {
 		for object, err := range store.List(ctx, NoteFolder) {
 			if err != nil {
-				return nil, nil, err
+				return all, nil, err
 			}
 			add(object)
 		}
@@ -128,9 +165,12 @@ func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads
 	reads.SetLimit(maxParallelNoteReads)
 	for object := range objects {
 		reads.Go(func() error {
-			notes, err := readNoteObject(ctx, store, object)
+			notes, pages, err := readNoteObject(ctx, store, object)
 			mu.Lock()
 			defer mu.Unlock()
+			if err == nil {
+				err = all.Ledger.Add(pages, era)
+			}
 			switch {
 			case err == nil:
 				news = append(news, slices.DeleteFunc(notes, isKnown)...)
@@ -145,19 +185,20 @@ func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return nil, nil, err
+		return all, nil, err
 	}
-	return newestOf(news), unreadable, nil
+	all.Groups = newestOf(news)
+	return all, unreadable, nil
 }
 
-func readNoteObject(ctx context.Context, store objstore.Store, object string) (notes []Note, _ error) {
+func readNoteObject(ctx context.Context, store objstore.Store, object string) (notes []Note, pages []byte, _ error) {
 	for try := 1; ; try++ {
 		data, err := store.Get(ctx, object, objstore.Whole)
 		if err == nil {
-			notes, err = decodeNotes(data)
+			notes, pages, err = decodeNotes(data)
 		}
 		if !damage.Is(err) || try == noteReadTries {
-			return notes, err
+			return notes, pages, err
 		}
 	}
 }
@@ -169,11 +210,23 @@ func newestOf(notes []Note) map[string]Noted {
 		if groups[note.Group] == nil {
 			groups[note.Group] = Noted{}
 		}
-		for _, e := range note.offsets {
-			groups[note.Group][e.Partition] = e.Offset
-		}
+		maps.Copy(groups[note.Group], note.partitions())
 	}
 	return groups
+}
+
+func (n Note) partitions() Noted {
+	noted := Noted{}
+	for _, e := range n.offsets {
+		p := noted[e.Partition]
+		if e.staged != nil {
+			p.staged = *e.staged
+		} else {
+			p.offset = new(e.Offset)
+		}
+		noted[e.Partition] = p
+	}
+	return noted
 }
 
 // ParseNoteName returns the epoch of an object's Notes, and a revision that none of them is above.
@@ -183,12 +236,15 @@ func ParseNoteName(object string) (epoch uint16, newest catalog.Revision, ok boo
 	return epoch, newest, err == nil && strings.HasPrefix(object, NoteFolder)
 }
 
-// SetNoted commits what Notes have. An offset whose metadata has no room, as when others' has yet to shrink, does without.
+// SetNoted commits and stages what Notes have. An offset whose metadata has no room, as when others' has yet to shrink, does without.
 func (o *Offsets) SetNoted(noted Noted) {
-	for p, offset := range noted {
-		if o.Set(p, offset) != nil {
+	for p, n := range noted {
+		if offset, has := noted.Offset(p); has && o.Set(p, offset) != nil {
 			offset.Metadata = ""
 			_ = o.Set(p, offset) // fails only for metadata
+		}
+		if len(n.staged) > 0 {
+			o.restage(p, n.staged)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/base/wake"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -39,6 +40,7 @@ type NoteWriter struct {
 type noteBatch struct {
 	payload []byte
 	notes   int
+	ledger  txn.Note
 	era     cluster.Era // the oldest
 	newest  catalog.Revision
 	stored  chan struct{}
@@ -54,17 +56,42 @@ func (w *NoteWriter) Add(note Note) (stored <-chan struct{}) {
 	encoded := note.encode()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.next == nil {
-		w.next = &noteBatch{era: note.Era, stored: make(chan struct{})}
-	} else if len(w.next.payload)+len(encoded) > maxNoteBytes {
+	if w.next != nil && len(w.next.payload)+len(encoded) > maxNoteBytes {
 		return nil
 	}
-	w.next.payload = append(w.next.payload, encoded...)
-	w.next.notes++
-	w.next.era = min(w.next.era, note.Era)
-	w.next.newest = max(w.next.newest, note.Revision)
+	batch := w.join(note.Era, note.Revision)
+	batch.payload = append(batch.payload, encoded...)
+	batch.notes++
+	return batch.stored
+}
+
+// AddPages is for txn.Notes.
+func (w *NoteWriter) AddPages(note txn.Note) (stored <-chan struct{}) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	batch := w.join(note.Era, note.Revision)
+	batch.ledger = note
+	return batch.stored
+}
+
+// join returns the next batch, for a note that is added while w.mu is still held.
+func (w *NoteWriter) join(era cluster.Era, revision catalog.Revision) *noteBatch {
+	if w.next == nil {
+		w.next = &noteBatch{era: era, stored: make(chan struct{})}
+	}
+	w.next.era = min(w.next.era, era)
+	w.next.newest = max(w.next.newest, revision)
 	wake.Notify(w.added)
-	return w.next.stored
+	return w.next
+}
+
+// RunLedger runs a Ledger until ctx ends. Its notes get a NoteWriter of their own, so they wait for no group's.
+func RunLedger(ctx context.Context, ledger *txn.Ledger, c *cluster.Cluster, store objstore.Store, transcript txn.Transcript) {
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	notes := NewNoteWriter(c, store)
+	writing.Go(func() { notes.Run(ctx) })
+	ledger.Run(ctx, notes, transcript)
 }
 
 // Run uploads until ctx ends.
@@ -111,7 +138,7 @@ func (w *NoteWriter) take() *noteBatch {
 func (w *NoteWriter) upload(ctx context.Context, batch *noteBatch) error {
 	ctx, cancel := context.WithTimeout(objstore.Foreground(ctx), noteTimeout)
 	defer cancel()
-	if err := w.cluster.PutNote(ctx, w.store, batch.newest, notesFormat.Seal(batch.payload)); err != nil {
+	if err := w.cluster.PutNote(ctx, w.store, batch.newest, sealNotes(batch.payload, batch.ledger)); err != nil {
 		return err
 	}
 	// A node that has rolled forward meanwhile may have listed before the PUT.

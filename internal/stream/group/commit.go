@@ -16,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/state/txn"
 )
 
 // A Commit is a request to store offsets.
@@ -27,6 +28,9 @@ type Commit struct {
 	Offsets    []Offset
 	Connection Connection
 	Arrived    time.Time
+
+	// In, if set, is the producer in whose open transaction the offsets are staged. See staged.go.
+	In *txn.Producer
 
 	// SeeksOneByOne says that the client commits each seek by itself, and gives up at the first failure.
 	SeeksOneByOne bool
@@ -61,6 +65,9 @@ func (c *Coordinator) BeginCommits(batch ...Commit) []Outcome {
 			p.previous = &pending[i-1]
 		}
 		p.call = call{ctx: commit.Context, group: commit.Group, run: p.decide}
+		if commit.In != nil {
+			p.call.ticket = commit.In.Ticket()
+		}
 		if p.previous == nil { // or else that names the same partitions
 			p.call.stale = p.namesUnknownPartition
 		}
@@ -156,7 +163,9 @@ func (p *pendingCommit) outcome(c *Coordinator, err error) Outcome {
 			}
 		}
 	}
-	c.publish(p.Group, p.stored, p.errs)
+	if p.In == nil { // or else they are published as they are settled
+		c.publish(p.Group, p.stored, p.errs)
+	}
 	return Outcome{Each: p.errs, Receipt: Receipt{
 		Seek: p.seek, group: p.Group, copies: p.call.copies, advanced: p.advanced, outside: p.fromOutside(), deadline: p.deadline(),
 	}}
@@ -165,6 +174,8 @@ func (p *pendingCommit) outcome(c *Coordinator, err error) Outcome {
 // admitCommit checks a commit's age, and then its sender.
 func (g *group) admitCommit(now time.Time, commit *Commit) error {
 	switch {
+	case commit.In != nil:
+		return g.admitStaging(now, commit)
 	case commit.fromOutside(), g.Exists():
 	case commit.KnowsNoEpochs:
 		return kerr.IllegalGeneration
@@ -202,7 +213,7 @@ type applied struct {
 
 // applyWhole sets a commit's offsets in memory, if there is room for them.
 func (g *group) applyWhole(now time.Time, commit *Commit) (applied, error) {
-	if err := g.makeRoomForOffsets(limit.ClientOf(commit.Context), commit.Offsets); err != nil {
+	if err := g.makeRoomForOffsets(commit); err != nil {
 		return applied{}, errors.Join(kerr.InvalidCommitOffsetSize, err)
 	}
 	leftOver, err := g.leftOver(commit.Context, commit)
@@ -214,7 +225,10 @@ func (g *group) applyWhole(now time.Time, commit *Commit) (applied, error) {
 
 // applyCommit sets the offsets in memory.
 func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partition]bool) applied {
-	if !commit.fromOutside() {
+	switch {
+	case commit.In != nil:
+		g.c.order.note(g.requestsOf(commit.In.Name, stagings), use{commit.Connection.number, now})
+	case !commit.fromOutside():
 		g.c.order.note(g.requestsOf(commit.MemberID, commits), use{commit.Connection.number, now})
 	}
 	g.noteChange(now, commit.Connection, stream{group: g.name, kind: commits})
@@ -253,6 +267,10 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 			g.willCommit(p, stored[i].Offset)
 			continue
 		}
+		if commit.In != nil {
+			errs[i] = g.stage(now, commit, p, o, consumed)
+			continue
+		}
 		g.willCommit(p, o.Offset)
 		if g.Offsets.Set(p, o.Offset) != nil {
 			errs[i] = kerr.OffsetMetadataTooLarge
@@ -273,16 +291,22 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 	return applied{stored: stored, errs: errs, seek: seek, advanced: advanced}
 }
 
-func (g *group) makeRoomForOffsets(client limit.Client, offsets []Offset) error {
+func (g *group) makeRoomForOffsets(commit *Commit) error {
 	more, small := 0, true
-	for _, o := range offsets {
-		if p, ok := o.resolve(g.topics); ok {
+	for _, o := range commit.Offsets {
+		p, ok := o.resolve(g.topics)
+		if !ok {
+			continue
+		}
+		if commit.In != nil {
+			more += groupstore.StagedGrowth(o.Offset)
+		} else {
 			// Not what shrinks: a request may name a partition many times.
 			more += max(0, g.Offsets.Growth(p, o.Offset))
-			small = small && len(o.Metadata) <= modestMetadataBytes
 		}
+		small = small && len(o.Metadata) <= modestMetadataBytes
 	}
-	return g.makeRoom(client, more, small)
+	return g.makeRoom(limit.ClientOf(commit.Context), more, small)
 }
 
 // mayCommit says whether a caller may commit these offsets.

@@ -12,7 +12,7 @@ import (
 // hasShapeOf reports whether two commits of one connection are from the same sender, and name the same partitions in the same order.
 func (commit *Commit) hasShapeOf(other *Commit) bool {
 	// A difference in one partition would pass for a seek.
-	if commit.SeeksOneByOne || commit.Group != other.Group || commit.Caller != other.Caller {
+	if commit.SeeksOneByOne || commit.In != nil || commit.Group != other.Group || commit.Caller != other.Caller {
 		return false
 	}
 	return slices.EqualFunc(commit.Offsets, other.Offsets, func(a, b Offset) bool { return a.Partition == b.Partition })

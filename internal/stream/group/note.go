@@ -29,7 +29,7 @@ const (
 type noting struct {
 	committed map[groupstore.Partition]bool // by the current batch
 	changes   bool                          // the current batch changes an offset
-	positions bool                          // the current batch has a seek or a first commit
+	positions bool                          // the current batch has a seek, a first commit or staged offsets
 	changed   catalog.Revision              // of the last batch that changed an offset
 
 	// unstored are the notes that the bucket may lack, oldest first. Receipts share it, so it is replaced and never changed.
@@ -43,7 +43,7 @@ type pendingNote struct {
 	due      time.Time        // from when commits wait for it
 }
 
-// willCommit comes before a commit sets an offset.
+// willCommit comes before a commit sets an offset, or after it has staged one.
 func (g *group) willCommit(p groupstore.Partition, offset groupstore.Offset) {
 	n := &g.durability.noting
 	if n.committed == nil {
@@ -52,6 +52,11 @@ func (g *group) willCommit(p groupstore.Partition, offset groupstore.Offset) {
 	n.committed[p] = true
 	old, had := g.Offsets.Get(p)
 	n.changes = n.changes || !had || old != offset
+	// Staged offsets are added or overridden. To lose either could skip events.
+	if g.Offsets.IsUnstable(p) {
+		n.changes = true
+		n.positions = true
+	}
 }
 
 // writeNote follows the write of a batch. era is from before that. The note is due at once.

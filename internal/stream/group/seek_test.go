@@ -49,7 +49,7 @@ func (w *world) expectRestored(copied image, want string) {
 	w.expectOutcome(err, nil)
 	restored, topics := catalog.NewMemory(), w.topics.Current()
 	endless := func(groupstore.Partition) (int64, bool) { return math.MaxInt64, true }
-	must(groupstore.Carry(w.Context(), copied, restored, topics, "g", noted["g"], 0, endless))
+	must(groupstore.Carry(w.Context(), copied, restored, topics, "g", noted.Groups["g"], 0, endless))
 	offsets := must(groupstore.Read(w.Context(), restored, "g")).Offsets
 
 	var got []string
