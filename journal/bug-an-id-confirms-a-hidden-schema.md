@@ -1,4 +1,4 @@
-# Open: a schema's id confirms a guess at a hidden subject's schema
+# A schema's id confirms a guess at a hidden subject's schema
 
 **How it shows.** A user who may write one topic registers a text under its subject. The id is an old one if any subject has that text, and a new one otherwise.
 It takes the whole text, and tells no subject's name. Each wrong guess is stored, and counts towards the user's [limits](../docs/operate/limits.md#limits).

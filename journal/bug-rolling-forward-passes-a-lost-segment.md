@@ -19,7 +19,7 @@ The node seals the catalog, so that a restore skips the offsets, salvages the la
 **Cost.** Three bytes in each claim, and format level 5.
 
 **What no rule can tell.** If no claim of the band was made after the lost one's commit, catalog and bucket are byte for byte those of a crash. That is its last segment, and those that were uploaded beside it.
-To close that, each acknowledgement would have to wait for a second object, stored after the commit, and that one could be lost too. It stays [a known issue](../docs/reference/known-issues/lost-put-back-with-its-last-segment.md).
+To close that, each acknowledgement would have to wait for a second object, stored after the commit, and that one could be lost too. That is [a limit](../docs/reference/limits/lost-newest-segment-with-the-catalog.md).
 
 **Tests.** `TestACatalogThatLacksAnUnreadableSegmentIsSealed`, `TestACatalogThatLacksAMissingSegmentIsSealedIfALaterClaimSawItCommitted`, `TestACrashThatStrandsAClaimLeavesNoHoleAndNeedsNoRestore`, and on real processes `TestAPutBackPastALostSegmentRepeatsNoOffset`.
 

@@ -6,12 +6,12 @@ But "no server can fix it" is also the cheapest way to shorten a list.
 | Option | Verdict |
 |---|---|
 | Keep one list | It never ends, and hides the bugs that can be fixed |
-| Move all that were called unfixable or misfiled | Eleven of them seem to have a fix, or a part that has one. See below |
-| **Move only what passes an independent check** | Chosen. Twelve are now [limits](../docs/reference/limits.md) |
+| Move all that were called unfixable or misfiled | Eleven of them seemed to have a fix, or a part that had one. Most did |
+| **Move only what passes an independent check** | Chosen. Twelve became [limits](../docs/reference/limits.md) at once, and eight once their fixable parts were fixed |
 
 **The check is model-made.** A language model that had written neither the code nor the proofs read each issue, its test and its argument, and looked for a fix once more. No person has reviewed it, and no proof is formal.
 
-**The rule.** A case is a limit if every answer breaks some promise. Mostly two histories give the server the same bytes, and demand different answers. If a file names any part that looks fixable, the whole file stays a known issue.
+**The rule.** A case is a limit if every answer breaks some promise. Mostly two histories give the server the same bytes, and demand different answers. A part whose only fix would leave users worse off is called a choice, with that price. If a part has any other fix, the file stays a known issue.
 
 ## What was run on Apache Kafka
 
@@ -35,7 +35,7 @@ A "held" request was written to a relay by a client that then hung up. The relay
 | KafkaJS 2.2.4 rewinds 48 partitions with `setOffsets`. The coordinator is killed at the tenth commit | It resolved after 5.3 s, with 38 unmoved. The call before, with no fault, set all 48 |
 | The same, but the coordinator is paused for 45 s | It resolved after 45 s, with 38 unmoved |
 
-**Only read, or taken from earlier entries:** that stock KafkaJS and librdkafka send the requests of the first two rows; all that is said of librdkafka at a pause or before 1.6, of Confluent's registry, of Spark and of Amazon;
+**Only read in that first check, or taken from earlier entries:** that stock KafkaJS and librdkafka send the requests of the first two rows; all that is said of librdkafka at a pause or before 1.6, of Confluent's registry, of Spark and of Amazon;
 and a doubled listing on Kafka. Kafka was not run for any restore, and those limits claim nothing of it.
 On Tarn the limits' tests were run, and each showed its case, except the script for the newest segment, which was not run.
 
@@ -55,22 +55,40 @@ On Tarn the limits' tests were run, and each showed its case, except the script 
 | The newest segment is lost | Holds only in general. A marker beside each segment would reveal the loss of one object, for twice the PUTs. It would not help a bucket that has lost all its newest objects |
 | A hole though nothing was lost | Holds only with the promised second. [A PUT between commit and acknowledgement](bug-what-no-restore-can-see.md) would close it |
 
+## The second check
+
+The first check refused these. Others then fixed what they could, and a second model, which had written none of it, judged what was left. It ran each scene once, on loopback.
+
+| Scene | Result |
+|---|---|
+| One node of Kafka 4.4.0. Produce v7 and DeleteTopics v3 arrive after the name has returned, over an old connection and over a new one | Both times it stored the event in the new topic, and then deleted that |
+| `bench/resends/run kafka pauses --faults 6 --rate 1000`, librdkafka 2.16 | Two producers with `retries=0` made 4 and 2 copies, in about 120,000 acknowledged events each |
+| Spark 4.1.3 with Iceberg 1.12, behind a proxy that puts `cache-enabled=false` in every reply | It still cached. Two statements, one statement with two scans, and two scans of the Java API made the same requests. Metrics reports were not compared |
+| The same Spark on Iceberg's own Hadoop catalog | It counted 1 after another writer had committed a second row |
+| Google's Protobuf decoder reads `retries = 3` with a schema that reuses the number for `cents` | `cents` is 3 |
+| Two brokers of Tarn and librdkafka 2.16. One is paused, and the other killed and started again | The producer wrote to the new process before it asked it for Metadata |
+| The tests of all ten on Tarn | Each showed its case, except Spark's, which showed only the later error. Spark's stale answer now has a test, and so have both parts that stay open |
+
+Not run: Kafka for held settings, users, ACLs or records; Confluent's registry, of which the page no longer speaks; Amazon; Trino; Iceberg before 1.11. The prices below were measured or argued by those who tried the fixes.
+
+| Case | Verdict | What is a choice, and the price of the alternative |
+|---|---|---|
+| A late request deletes something newer | Holds for a new connection: the bytes are a new client's | [Closing idle connections](closing-for-a-late-request.md) when a name returns failed calls of Sarama and kafka-go. librdkafka's calls survived, but 5 of 31 reported that all brokers were down. The bounds of 9 and 10 s are choices too: shorter ones would close more healthy connections |
+| A late Produce | Holds for a new connection, and for `acks=0` | Some nameless clients would survive a close, but others would fail or lose a healthy send |
+| A restore from an old file | Holds. A released program wrote those bytes, and a guess [swapped two events](bug-sweep-takes-the-late-claims-of-unfolded-events.md). That both orders leave the same bytes is argued | |
+| A put-back with its last segment, when every broker that knew is dead | Holds, and joins the limit of the newest segment | A hole for each stranded or damaged segment would cover some cases, and follow any crash under load |
+| The stand-in store's old volume | Holds for a lone node | Several nodes confirm PUTs while the next one is away. Otherwise one outage would stop two nodes' writes, in a store that is only for tests |
+| A reused Protobuf number | Holds | Withholding the name is wrong in neither history, but fails queries of every renamed field |
+| Spark's cache | Holds | A bound below 80 s would fail slow statements sooner, and zero would fail all |
+| Lent keys | Not impossible. It is a credential with a stated life | A gateway (commit `a629623c`) ended them in time. It cost a broker about 2 core-seconds a GiB, scans took two to three times as long, and Trino's documented settings stopped working |
+| A schema's id confirms a guess | Holds for ids that exist. The guesser has the whole text, and learns no subject | [Hashed ids](bug-an-id-confirms-a-hidden-schema.md) would hide new schemas. 31 bits collide, and ids would no longer count up |
+
 ## Still known issues
 
-Two of these fixes have since been built: [for a stalled commit](commits-compare-the-rights.md), and [for late requests](closing-for-a-late-request.md), where it failed.
-
-| Case | Why the proof fails |
-|---|---|
-| A late request deletes something newer; a late Produce lands in a newer topic | Kafka does the same. But in both tests the connection is older than the new topic, which a broker knows. It could close such connections when the name returns, and most clients reconnect unseen. Only a connection that is held back whole is beyond it |
-| librdkafka repeats at a pause | [Stand-ins](bug-librdkafka-repeats-at-a-pause.md) cure it where they are shown, and some of the gaps are Tarn's own. Kafka was not run |
-| librdkafka before 1.6 is reordered | [One answer ended it](bug-librdkafka-uncounted-retries.md), at the price of loud failures. Tarn also moves partitions in plain use. Kafka was not run |
-| A put-back with its last segment | A broker that lives through it knows better |
-| The stand-in store accepts an old volume | The proof is for a lone node. Its peers could remember its count of PUTs, and a node that cannot keep that file could refuse to start |
-| Lent keys outlive a revocation | Remote signing would check each read, for the engines that have it |
-| A stalled commit outlasts a revocation | The commit could compare the revision of the rights |
-| A schema's id confirms a guess | A user who can see no subject with that schema could be given a new id |
-| A reused Protobuf number | The proof holds where no version between was registered. The bound of a thousand versions is Tarn's own |
-| Spark's cache | Likely a limit for `tables`. But the bound of 18,000 files is Tarn's own, its test shows only the error that `live` gives, and Spark was not run |
+| Case | What no server can fix | The fix that is left |
+|---|---|---|
+| A put-back does not wait for a broker that knows | A broker that is paused for long looks dead | Wait a bounded time for the listed brokers' word before giving out offsets. Read statements once more afterwards. Look for a trimmed position in the trail |
+| [librdkafka repeats at a pause](bug-librdkafka-repeats-at-a-pause.md) | A producer that has not written on a connection looks like an admin client. A second port for stand-ins is no fix, since today's deployments do not open it | Keep recent members in the catalog, so that a broker which starts after a loss has its stand-in. By the run above, a stock client would get it |
 
 ## Misfiled
 

@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -60,4 +62,30 @@ func TestDuckDBWithItsDefaultsGivesNoWrongAnswerAfterItsKeysHaveExpired(t *testi
 	if err == nil && got.Digest != want {
 		t.Errorf("got %+v, want %+v or an error", got.Digest, want)
 	}
+}
+
+func TestSparkWithItsDefaultCacheSeesTheNewestEvent(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	harness.Must(t, c.Feed("orders", 1).Send(1)) // the engine queries it as it starts
+	spark := startEngine(t, c, "SparkWithItsCache")
+	topics := 0
+	// On a machine so busy that the cache expires between two queries, the scene is set again.
+	harness.Eventually(t, func() error {
+		topics++
+		name := fmt.Sprint("orders", topics)
+		feed := c.Feed(name, 1)
+		harness.Must(t, feed.Send(10))
+		spark.expect(harness.Digest{Rows: 10}, "count", "live."+name)
+		harness.Must(t, feed.Send(10))
+		got, err := spark.try("count", "live."+name)
+		if err == nil && got.Rows == 20 {
+			err = errors.New("the new events show: if they always do, this limit has ended")
+		}
+		if err == nil {
+			knownbug.Shows(t, fmt.Errorf("live.%s has %d rows of 20 acknowledged events", name, got.Rows))
+		}
+		return err
+	})
 }

@@ -91,7 +91,7 @@ func TestPageOfKnownIssuesIsCurrent(t *testing.T) {
 	var page Page
 	page.Paragraph("# Known issues")
 	page.Paragraph("Each open bug has a file, and a test that is expected to fail. A [promise](promises.md) that is named here does not hold in that case.\n" +
-		"What no fix could end without breaking another promise is among the [limits](limits.md).\n" +
+		"What no fix could end without doing more harm is among the [limits](limits.md).\n" +
 		"Faults that a client or a query engine has with any server are in [Kafka compatibility](../use/compatibility.md#faults-that-are-not-tarns-own).")
 	for _, kind := range issuesIn(t, "known-issues") {
 		page.Paragraph("## %s", kind.heading)
@@ -107,7 +107,7 @@ func TestPageOfLimitsIsCurrent(t *testing.T) {
 	files := filesOfTests(t)
 	var page Page
 	page.Paragraph("# Limits of the promises")
-	page.Paragraph("In these cases a [promise](promises.md) stops, because every other answer would break one too. Each has a test that shows it.\n" +
+	page.Paragraph("In these cases a [promise](promises.md) stops, because every other answer would break one too, or, where it is called a choice, cost users more. Each has a test that shows it.\n" +
 		"[The journal](../../journal/limits-that-no-server-can-fix.md) says how they were checked. Open bugs are the [known issues](known-issues.md).")
 	for _, kind := range issuesIn(t, "limits") {
 		page.Paragraph("## %s", kind.heading)
@@ -163,7 +163,7 @@ func TestPageOfKnownIssuesEndsTheReadme(t *testing.T) {
 	}
 	section.Paragraph("### Other issues, and limits")
 	section.Paragraph("Another [%d known issues](docs/reference/known-issues.md#can-stop-or-slow-the-service) can stop or slow the service.\n"+
-		"The promises also have [%d limits](docs/reference/limits.md): losses and wrong answers that no fix could end without breaking another promise.", others, limits)
+		"The promises also have [%d limits](docs/reference/limits.md): losses and wrong answers whose fix would break another promise, or cost users more.", others, limits)
 
 	readme, err := os.ReadFile(filepath.Join(harness.Root(t), "README.md"))
 	harness.Must(t, err)

@@ -194,3 +194,25 @@ func TestAPutBackPastALostSegmentIsNoticedThoughEveryBrokerDied(t *testing.T) {
 		knownbug.Shows(c.t, verdict)
 	})
 }
+
+func TestAPutBackIsNoticedByABrokerThatReturnsAfterThePositionIsTrimmed(t *testing.T) {
+	eachLoss(t, func(c *claimer, lose func(string)) {
+		old, seen := c.putBackPastALoss(1, lose)
+		member := must(c.startOn(old, c.store)).cfg.Cluster
+		c.era, _ = member.CurrentEra()
+		opener := c.band.Opener(must(lane.Log{Catalog: old}.ReadNewest(c.ctx, c.band)), 0, 0)
+		c.tip = opener
+		c.committed = opener.Position
+		kept := c.claim() // the opener took the lost claim's position, and is trimmed
+		must(old.Commit(c.ctx, catalog.Txn{Then: []catalog.Op{
+			catalog.Delete(catalog.Range{Start: c.band.Key(0), End: c.band.Key(kept.Position)}),
+			catalog.Put(c.band.Key(kept.Position), kept.Encode()),
+		}}))
+
+		var verdict error
+		if err := VerifyWitnessed(c.ctx, member, seen); err == nil {
+			verdict = errors.New("a broker serves a catalog that lacks a commit which it saw")
+		}
+		knownbug.Shows(c.t, verdict)
+	})
+}
