@@ -447,7 +447,9 @@ func (r *relater) readAmong(readers []*member, writer *version, key string) (got
 
 	// JSON has no decoder to prefer.
 	isNull := got.from == nil && got.defaultOf == nil && got.doubtful == nil
-	if other != nil && (isNull || writer.language == shred.JSON) {
+	// A Protobuf zero is only for that format's readers.
+	isZero := got.defaultOf != nil && writer.language == shred.Protobuf && got.defaultOf.stored.Default == nil
+	if other != nil && (isNull || isZero && other.rank > own.rank || writer.language == shred.JSON) {
 		return r.read(other, writer), other
 	}
 	return got, reader

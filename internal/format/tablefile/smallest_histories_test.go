@@ -59,6 +59,9 @@ func TestACopyIsMadeAgainOnceItsColumnIsWidened(t *testing.T) {
 func TestARowOfAFormerFormatIsNotConvertedByThatFormatsDecoder(t *testing.T) {
 	newNamedTable(t, protobufVersion("bool n = 1;"), protobufVersion("int32 n = 1;")).fold("\x01\x00\x08\x01").backfill().want("n", "int: 1").
 		register(avroField("n", `"int"`)).backfill().want("n", "away").want("n_string", "string: true")
+
+	newNamedTable(t, protobufVersion("string a = 1;"), protobufVersion("int32 n = 1;")).fold("\x01\x00\x0a\x01x").backfill().want("n", "int: 0").
+		register(avroField("n", `"int"`)).backfill().want("n", "int: null")
 }
 
 func TestJSONShowsInTheBranchOfItsTypeOnceItsFieldIsAUnion(t *testing.T) {
