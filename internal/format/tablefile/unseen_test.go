@@ -56,3 +56,12 @@ func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
 	newNamedTable(t).fold(`{"n":1.5}`).register(avroField("n", `"long"`)).fold("\x01\x06", "\x01\x82\x80\x80\x80\x80\x80\x80\x80\x20").
 		backfill().want("n", "away").want("n_string", "string: 1.5 3 1152921504606846977")
 }
+
+func TestAJSONMemberThatOnlyAnotherFormatDeclaresFillsItsColumn(t *testing.T) {
+	x := newNamedTable(t).fold(`{"qty":2}`).register(avroField("tip", `"long"`)).fold(`{"qty":3,"tip":4}`).backfill()
+	var verdict error
+	if got := spellColumn(readRows(t, x.files[1].data)[0], x.namedColumn("tip")); got != "4" {
+		verdict = errors.New("its tip is " + got)
+	}
+	knownbug.Shows(t, verdict)
+}
