@@ -48,7 +48,7 @@ func (r roller) rollNotes(ctx context.Context, era cluster.Era, topics *topic.Se
 	if err != nil || len(view.Ranges[0])+len(known) == 0 {
 		return false, err
 	}
-	news, unreadable, err := groupstore.ReadNotes(ctx, r.store, era, view.Ranges[0], known...)
+	news, unreadable, err := groupstore.ReadNotesIn(ctx, r.store, known, era, view.Ranges[0])
 	if err != nil {
 		return false, err
 	}
@@ -100,28 +100,42 @@ func (r roller) rollGroups(ctx context.Context, topics *topic.Set, groups map[st
 // keepNotesFew deletes the notes of commits that the transcript has had for a while, until ctx ends.
 func (r *Recorder) keepNotesFew(ctx context.Context) {
 	var earlier, tidied catalog.Revision // how far the transcript was one round ago, and at the last deletion
+	var lowest catalog.Revision          // among the ceilings of the notes that were left then, or zero
 	for backoff.Sleep(ctx, markEvery) == nil {
 		held, _ := r.entriesTurn.held()
-		if held && earlier != tidied && !r.cfg.Cluster.ReadOnly() && r.deleteNotes(ctx, earlier) == nil {
-			tidied = earlier
+		isOnDuty := held && !r.cfg.Cluster.ReadOnly()
+		if isOnDuty && earlier != tidied {
+			if left, err := r.deleteNotes(ctx, earlier); err == nil {
+				tidied = earlier
+				lowest = left
+			}
 		}
 		earlier = r.turn.current().through
+		// Once no key changes, the transcript stands still below the last notes' ceiling. To move it takes no Image.
+		if isOnDuty && earlier < lowest && lowest <= r.cfg.Cluster.Seen() {
+			r.turn.await(lowest)
+		}
 	}
 }
 
-func (r *Recorder) deleteNotes(ctx context.Context, through catalog.Revision) error {
+// deleteNotes returns the lowest ceiling among the notes that it leaves, or zero.
+func (r *Recorder) deleteNotes(ctx context.Context, through catalog.Revision) (lowest catalog.Revision, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	own := r.cfg.Cluster.Identity().Epoch
 	var overtaken []string
 	for object, err := range r.cfg.Store.List(ctx, groupstore.NoteFolder) {
 		if err != nil {
-			return err
+			return 0, err
 		}
-		epoch, revision, ok := groupstore.ParseNoteName(object.Name)
-		if ok && !chain.IsFence(object) && (epoch < own || epoch == own && revision <= through) {
+		epoch, ceiling, ok := groupstore.ParseNoteName(object.Name)
+		switch {
+		case !ok, chain.IsFence(object), epoch > own:
+		case epoch < own, ceiling <= through:
 			overtaken = append(overtaken, object.Name)
+		case lowest == 0, ceiling < lowest:
+			lowest = ceiling
 		}
 	}
-	return r.cfg.Cluster.SweepKeys(ctx, r.cfg.Store, through, overtaken)
+	return lowest, r.cfg.Cluster.SweepKeys(ctx, r.cfg.Store, through, overtaken)
 }

@@ -95,3 +95,31 @@ func TestNotesGoOnlyOnceTheTranscriptHasTheirCommits(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLastNotesGoThoughNoKeyChangesAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		n := s.node(true)
+		s.run(n)
+		s.commitOffset(n.member, 1)
+		raiseRevision := func(by int) {
+			for range by {
+				must(0, n.member.Stamp(s.ctx))
+			}
+		}
+		// A burst sets a high ceiling.
+		raiseRevision(20)
+		s.commitOffset(n.member, 2)
+		time.Sleep(time.Minute)
+		if len(s.store.Objects(groupstore.NoteFolder)) == 0 {
+			t.Fatal("no note has a ceiling that is ahead of the catalog, so nothing is tested")
+		}
+
+		// Heartbeats and generations raise the revision of a cluster that is idle.
+		raiseRevision(1000)
+		time.Sleep(time.Minute)
+		if left := s.store.Objects(groupstore.NoteFolder); len(left) > 0 {
+			t.Errorf("%v are left", left)
+		}
+	})
+}

@@ -130,24 +130,23 @@ type News struct {
 
 // ReadNotes returns what the bucket's Notes add to a catalog, which is in an era and has some
 // items of HeadKeys. A group that it lacks was deleted, since none is confirmed before the transcript has it.
-// known are objects to read even if the store does not list them.
-func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads []catalog.Item, known ...objstore.Object) (all News, unreadable []error, _ error) {
+func ReadNotes(ctx context.Context, store objstore.Store, era cluster.Era, heads []catalog.Item) (all News, unreadable []error, _ error) {
+	var listed []objstore.Object
+	for object, err := range store.List(ctx, NoteFolder) {
+		if err != nil {
+			return all, nil, err
+		}
+		listed = append(listed, object)
+	}
+	return ReadNotesIn(ctx, store, listed, era, heads)
+}
+
+// ReadNotesIn is ReadNotes for objects that have been found already.
+func ReadNotesIn(ctx context.Context, store objstore.Store, found []objstore.Object, era cluster.Era, heads []catalog.Item) (all News, unreadable []error, _ error) {
 	objects := map[string]bool{}
-	add := func(object objstore.Object) {
+	for _, object := range found {
 		if epoch, _, ok := ParseNoteName(object.Name); ok && epoch == era.Epoch() && !chain.IsFence(object) {
 			objects[object.Name] = true
-		}
-	}
-	for _, object := range known {
-		add(object)
-	}
-	// There are two listings, since what a short one has missed would be lost for good.
-	for range 2 {
-		for object, err := range store.List(ctx, NoteFolder) {
-			if err != nil {
-				return all, nil, err
-			}
-			add(object)
 		}
 	}
 	written := map[string]catalog.Revision{}
