@@ -33,7 +33,7 @@ func (f *Found) Entries(ctx context.Context, visit EntryVisitor) (newest, before
 		sources = append(slices.DeleteFunc(sources, source.isBackup), backups...)
 	}
 
-	w := entryWalk{Found: f, visit: visit}
+	w := entryWalk{Found: f, visit: visit, era: cluster.DecodeEra(f.Root.Cluster.Epoch, f.Root.In(cluster.Keys))}
 	for from := range fetch(ctx, f.store, sources) {
 		done, err := w.take(from)
 		if err != nil {
@@ -59,6 +59,7 @@ func (f *Found) Entries(ctx context.Context, visit EntryVisitor) (newest, before
 type entryWalk struct {
 	*Found
 	visit EntryVisitor
+	era   cluster.Era // of Root
 
 	anchor, beforeLoss *claims.Anchor
 	// expected is the revision of the Image of entries that the last one follows.
@@ -68,8 +69,17 @@ type entryWalk struct {
 	hasAll             bool
 }
 
+// isOfLostHistory reports whether a catalog was put back to before an Image, which a stale listing hid, and went on from there.
+// The roll-forward has taken its claims from the segments. Its Anchor would leave out all claims of the eras since.
+func (w *entryWalk) isOfLostHistory(from fetched) bool {
+	return from.err == nil && from.image.Anchor != nil && from.image.Anchor.Era < w.era && w.era.HadBegunAt(from.revision)
+}
+
 // take reports whether no older Image is needed.
 func (w *entryWalk) take(from fetched) (done bool, _ error) {
+	if w.isOfLostHistory(from) {
+		return false, nil
+	}
 	if from.revision < w.expected {
 		w.noteMissing()
 	}

@@ -8,8 +8,10 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -148,6 +150,95 @@ func TestAStaleListingHidesNoCommitThatOnlyAnImageHas(t *testing.T) {
 	})
 }
 
+func TestAStaleListingHidesNoTermThatAnImageHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		old, stale := catalogtest.Copy(t, c.catalog), c.listingAsOfNow()
+		c.open()
+		must(c.node.copyEntries(c.ctx, 0))
+		if _, err := c.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("the old catalog passes: %v", err)
+		}
+	})
+}
+
+func TestAnImageGivesAwayACatalogThoughItsNumberedStampIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		old := catalogtest.Copy(t, s.catalog)
+		s.change(n.member)
+		must(n.step(s.ctx))
+		for _, object := range s.store.Objects(chain.Folder) {
+			must(0, s.store.Delete(s.ctx, object.Name))
+		}
+		if _, err := s.startOn(old, s.store); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("the old catalog passes: %v", err)
+		}
+	})
+}
+
+func TestABackupShowsWithoutAListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		old := catalogtest.Copy(t, s.catalog)
+		before := must(cluster.Join(s.ctx, old, s.store))
+		must(0, n.backUp(s.ctx, false))
+
+		// Its mark would give the catalog away too, but only a listing finds that.
+		if err := before.VerifyReached(s.ctx, must(before.NumberedRevision(s.ctx, s.store))); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("the old catalog passes: %v", err)
+		}
+	})
+}
+
+// An Image that has only claims gets no numbered stamp, so a catalog from before it can pass. Its revision is then too high.
+func TestARestorePassesOverAnImageOfClaimsThatARollForwardHasMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		c.acknowledgeInChain(false)
+		old, stale := catalogtest.Copy(t, c.catalog), c.listingAsOfNow()
+		for range 100 {
+			c.acknowledgeInChain(false)
+		}
+		must(c.node.copyEntries(c.ctx, 0))
+
+		started := must(c.startOn(old, stale))
+		era, _ := started.cfg.Cluster.CurrentEra()
+		// No band gets a claim in an era before this.
+		must(0, started.Record(c.ctx))
+		c.wantTip(old)
+		found := c.find()
+		anchor, _, err := found.Entries(c.ctx, EntryVisitor{OfBand: func(*lane.BandEntry) {}, HasAll: func() bool { return false }})
+		if err != nil || len(found.Damaged) > 0 {
+			t.Fatal(err, found.Damaged)
+		}
+		if head := anchor.Heads[c.band].Position; anchor.Era != era || head != c.tip.Position {
+			t.Errorf("the restore follows the claims of era %d from %d, and the cluster writes in era %d from %d", anchor.Era, head, era, c.tip.Position)
+		}
+	})
+}
+
+func TestAStaleListingHidesNoChangeWhoseNumberedStampIsDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		old, stale := catalogtest.Copy(t, s.catalog), s.listingAsOfNow()
+		for range 600 {
+			s.change(n.member)
+			must(n.step(s.ctx))
+		}
+		must(n.deleteNotes(s.ctx, 0))
+		if _, err := s.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("the old catalog passes: %v", err)
+		}
+	})
+}
+
 func TestAStaleListingHidesNoCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
@@ -159,6 +250,34 @@ func TestAStaleListingHidesNoCommit(t *testing.T) {
 
 		if got, _ := must(groupstore.Read(s.ctx, old, "g")).Offsets.Get(notedPartition); got.At != 20 {
 			t.Errorf("the group is at %d, though 20 was confirmed", got.At)
+		}
+	})
+}
+
+// Numbered stamps tell only of a catalog that is behind.
+func TestOnlyTheRecordersMarksGiveAwayABucketThatLacksTheLastHalfMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		n := s.node(true)
+		s.run(n)
+		changeForHalfAMinute := func() {
+			for range 30 {
+				s.change(n.member)
+				time.Sleep(time.Second)
+			}
+		}
+		changeForHalfAMinute()
+		old := objstore.NewMemory()
+		for _, object := range s.store.Objects("") {
+			// The node may be deleting it.
+			if data, err := s.store.Get(s.ctx, object.Name, objstore.Whole); err == nil {
+				must(0, old.Put(s.ctx, object.Name, data))
+			}
+		}
+		changeForHalfAMinute()
+
+		if _, err := Visit(s.ctx, catalogtest.Copy(t, s.catalog), old); !errors.Is(err, cluster.ErrOldBucket) {
+			t.Errorf("the old bucket gets %v", err)
 		}
 	})
 }

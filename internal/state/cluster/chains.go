@@ -133,7 +133,11 @@ func (c *Cluster) ListFreshChains(ctx context.Context, store objstore.Store, fro
 		return listed, err
 	}
 
-	newest, err := c.followNumbers(ctx, store, 0)
+	number, reached, err := c.readPlace(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	newest, err := c.followNumbers(ctx, store, number, reached)
 	if err != nil {
 		return nil, err
 	}

@@ -43,8 +43,40 @@ func TestNumberedStampsAreFewAndOutliveADamagedKey(t *testing.T) {
 		succeeded(0, store.Delete(ctx, succeeded(c.SpentLinks(ctx, store, 0))...))
 	}
 	left := store.Objects(numberedFolder)
-	if highest := c.highestNumber(left); len(left) != keptNumbers || highest != stamps {
+	const milestones = (stamps - keptNumbers) / nearStep
+	if highest := c.highestNumber(left); len(left) != keptNumbers+milestones || highest != stamps {
 		t.Errorf("%d are left, up to number %d", len(left), highest)
+	}
+}
+
+func TestACatalogOfAnyAgeFindsALaterNumber(t *testing.T) {
+	// These are on each side of every point at which a number comes to be deleted.
+	var edges []uint64
+	for _, near := range []uint64{0, nearStep, 2 * nearStep, 3 * nearStep, farStep - nearStep} {
+		for far := range uint64(6) {
+			edges = append(edges, far*farStep+near, far*farStep+near+1, far*farStep+near+nearStep-1)
+		}
+	}
+	for _, highest := range edges {
+		ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
+		c := succeeded(Join(ctx, cat, store))
+		const unreached = 1 << 40
+		for number := uint64(1); number <= highest; number++ {
+			if !isSpent(number, highest) {
+				stamp := numbered{Number: number, Stamp: catalog.Revision(unreached + number)}
+				succeeded(0, store.Put(ctx, c.identity.numberedCopies(number)[0], numberedFormat.Marshal(stamp)))
+			}
+		}
+		if kept := len(store.Objects(numberedFolder)); kept > 800 {
+			t.Errorf("%d are kept of %d, so a listing soon takes two pages", kept, highest)
+		}
+
+		for _, own := range edges {
+			succeeded(cat.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(numberedKey, numberedFormat.Marshal(numbered{Number: own}))}}))
+			if found := succeeded(c.NumberedRevision(ctx, store)) != 0; found != (own < highest) {
+				t.Fatalf("a catalog at %d, of a bucket at %d, finds a later number: %v", own, highest, found)
+			}
+		}
 	}
 }
 

@@ -37,6 +37,9 @@ func (e Era) Epoch() uint16 { return uint16(e >> eraRevisionBits) }
 
 func (e Era) begun() catalog.Revision { return catalog.Revision(e & (1<<eraRevisionBits - 1)) }
 
+// HadBegunAt reports whether a catalog that has had e was in that era, or a later one, at a revision.
+func (e Era) HadBegunAt(revision catalog.Revision) bool { return e.begun() <= revision }
+
 // DecodeEra finds the era among the items of Keys that a catalog of some epoch had.
 func DecodeEra(epoch uint16, items []catalog.Item) Era {
 	return eraOf(epoch, decodeEraKeys(items).begun)

@@ -28,10 +28,12 @@ const (
 	numberedKey    = prefix + "numbered"
 	numberedFolder = chain.Folder + "stamps/"
 
-	// keptNumbers is how far a catalog may be rolled back and still find the next number. An
-	// older one is left to the listings, which would have to be stale by all those stamps.
-	// A busy cluster takes 200 s for them, and they fit one page of a listing.
-	keptNumbers = 512
+	// keptNumbers is how far a catalog may be rolled back and still find the next number. A busy cluster takes three minutes for them.
+	keptNumbers = 2 * nearStep
+	// An older catalog finds a milestone: a multiple of one of these. Those of nearStep stay for two
+	// farSteps, and those of farStep for the whole epoch. Both are a part of the stored format.
+	nearStep = 1 << 8
+	farStep  = 1 << 15
 	// numberedTries keeps the work linear when all nodes start at once.
 	numberedTries = 3
 )
@@ -194,20 +196,22 @@ func (c *Cluster) fetchNumbered(ctx context.Context, store objstore.Store, numbe
 	return found, err
 }
 
-// followNumbers returns the last number that the bucket has from some beyond the catalog's own on, with the
-// highest stamp among them. It has no copies if there is none.
-func (c *Cluster) followNumbers(ctx context.Context, store objstore.Store, beyond uint64) (newest numbered, _ error) {
+// readPlace returns the catalog's number, and a revision that it had reached no later.
+func (c *Cluster) readPlace(ctx context.Context, store objstore.Store) (number uint64, reached catalog.Revision, _ error) {
 	// This is a part of the check that other reads wait for.
 	reached, err := Reached(ctx, c.catalog, c.Level())
 	if err != nil {
-		return numbered{}, err
+		return 0, 0, err
 	}
 	last, _, err := c.readNumbered(ctx, c.catalog, store)
-	if err != nil {
-		return numbered{}, err
-	}
+	return last.Number, reached, err
+}
+
+// followNumbers returns the last number that the bucket has from first on, with the highest stamp among them.
+// It has no copies if there is none.
+func (c *Cluster) followNumbers(ctx context.Context, store objstore.Store, first uint64, reached catalog.Revision) (newest numbered, _ error) {
 	// One stamp that the catalog lacked is enough. A slow node might never catch up with a living cluster's.
-	for number := max(last.Number+beyond, 1); newest.Stamp <= reached; number++ {
+	for number := max(first, 1); newest.Stamp <= reached; number++ {
 		next, err := c.fetchNumbered(ctx, store, number)
 		if err != nil || len(next.copies) == 0 {
 			return newest, err
@@ -220,18 +224,47 @@ func (c *Cluster) followNumbers(ctx context.Context, store objstore.Store, beyon
 
 // NumberedRevision returns a stamp from the numbers after the catalog's own, or zero. It is evidence for VerifyReached.
 func (c *Cluster) NumberedRevision(ctx context.Context, store objstore.Store) (catalog.Revision, error) {
-	newest, err := c.followNumbers(ctx, store, 1)
-	return newest.Stamp, err
+	own, reached, err := c.readPlace(ctx, store)
+	if err != nil {
+		return 0, err
+	}
+	// If the next number is deleted, one of the milestones is not.
+	starts := []uint64{own + 1, milestoneAfter(own, nearStep), milestoneAfter(own, farStep)}
+	stamps := make([]catalog.Revision, len(starts))
+	searches, ctx := errgroup.WithContext(ctx)
+	for i, first := range starts {
+		searches.Go(func() error {
+			newest, err := c.followNumbers(ctx, store, first, reached)
+			stamps[i] = newest.Stamp
+			return err
+		})
+	}
+	err = searches.Wait()
+	return slices.Max(stamps), err
 }
 
-// spentNumbers returns all but the newest of this epoch's, and those of earlier epochs.
+// milestoneAfter skips the very next one, whose stamp a catalog with that number may have had already.
+func milestoneAfter(number, step uint64) uint64 { return (number/step + 2) * step }
+
+// isSpent reports whether no catalog needs a number to find out that it is behind highest.
+func isSpent(number, highest uint64) bool {
+	switch {
+	case number%farStep == 0:
+		return false
+	case number%nearStep == 0:
+		return number+2*farStep <= highest
+	}
+	return number+keptNumbers <= highest
+}
+
+// spentNumbers returns those of earlier epochs, and all of this one's but the newest and the milestones.
 func (c *Cluster) spentNumbers(listed []objstore.Object) (spent []string) {
 	highest := c.highestNumber(listed)
 	ownEpoch := fmt.Sprintf("%s%04x", numberedFolder, c.identity.Epoch)
 	for _, object := range listed {
 		number, isOwn := c.identity.parseNumbered(object.Name)
 		isEarlier := strings.HasPrefix(object.Name, numberedFolder) && object.Name < ownEpoch
-		if isEarlier || isOwn && number+keptNumbers <= highest {
+		if isEarlier || isOwn && isSpent(number, highest) {
 			spent = append(spent, object.Name)
 		}
 	}
