@@ -38,11 +38,11 @@ The rules are in [the package's comment](../internal/state/chain/chain.go).
   We did not name segments ahead of the generation instead: restore and repair take it that no segment is.
 - **A refusal is not yet a fence.** After a 412 the client reads the object, and its own bytes are a success. After a 409, which Amazon gives when a delete overtakes the upload, it tries again.
 - **A fence has seven bytes, and not none.** A listing tells it from a segment by its size. If it were empty, a segment that had lost all its bytes would be passed over in silence.
-- **Fences stay for good.** The lease stays too: it stops a living node before the restore walks, and it is all that guards images of entries.
+- **Fences stay for good.** The lease stays too: it stops a living node before the restore walks, and it is all that guards images of entries, a node whose links are lost, and a node of level 5.
 - **A hash digit follows `log/`.** One listing still covers all sixteen ranges, and skips ahead only after a page of unwanted names. A listing for each range would have cost an idle cluster a request a second.
 
 **Images are not numbered; stamps are.** An image's name tells its kind, revisions and generation, and every reader goes by that. So a small object beside it says "the catalog has reached this revision", under the next number.
-Only what something confirmed rests on gets one: each image of keys in the transcript, the images before a sweep, a new chain, and a deletion of links.
+Only what something confirmed rests on gets one: each image but those that have [only claims](numbered-stamps.md), the images before a sweep, a new chain, and a deletion of links.
 This is the "empty object, numbered by a count" that we had rejected for its gaps. Create-if-absent closes those, since nobody tries a number before the one below is known to be stored.
 
 A chain's first link cannot be guessed, so a roll-forward does need one listing. It accepts that only if it has the newest numbered stamp. That proves nothing against a store that drops single old names at will, only against one that is behind.
@@ -64,6 +64,7 @@ Only the last was built.
 
 - **The transcript passing a ceiling does what the horizon does.** A note follows its commit, so the commit compares nothing. A chain's life is counted in revisions too.
 - **A ceiling should last 5 s.** It is at most eight times the last run's revisions ahead, and is given up after 10 s. A writer's first note has no headroom.
+- **The last notes of a cluster that falls idle are below their ceiling,** and nothing moved the transcript past it, so they stayed. The recorder now moves it, without an image, once the catalog has got there.
 - **An image is named by a link, with all its eight names.** A restore takes those names unless it has listed one of them.
 - **Each epoch has its own chains,** since a restore begins the revisions again.
 
@@ -133,16 +134,14 @@ The first three we found by argument, and the model confirms them. Most others w
 
 ## What is left
 
-**Chains of keys have run only in unit tests and in virtual time.** Their cost on real processes, and with 240 nodes, is not measured.
+**The cost of chains of keys with 240 nodes is not measured.**
 
 **Images of entries have only the lease.** They confirm nothing by themselves, and the segments that they name are fenced. This was only argued.
-
-**A catalog that is put back by more than 512 numbered stamps** is left to the listings. That is 200 s of a busy cluster, and the listings of marks and images would have to be as stale.
 
 **A dead node's chain of keys stays for four million revisions,** which is days in a small cluster. Each costs a roll-forward or a restore up to 50 requests. A node that crashes every minute for five days leaves 7,000.
 
 **Notes and images share a node's links, which go one at a time.** On the node that writes the transcript, one that needs a link while another is in flight waits for both. That is up to a round trip more.
 
-**Marks and stamps stay.** Numbered stamps rest on stamps. Marks also tell whose the bucket is, its epoch and its level, and that it is no old copy. Of all that, only the light marks of an idle sweep could go.
+**Marks and stamps stay.** [Numbered stamps](numbered-stamps.md) says why, for each.
 
 **With low-latency buckets** a link in the standard one would hold up the first segment of each run. It must then be stored ahead of the run, or in those buckets too.
