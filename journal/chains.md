@@ -79,7 +79,15 @@ Only the last was built.
 | A note, in virtual time | 50 ms. Ten a second for a minute took 15 links, at 1 and at 500 revisions for each. A writer with one note every 5 s or more may double its PUTs |
 | The transcript | A link with its twin and a numbered stamp for each image of keys, beside it. That is up to 7.5 more PUTs a second for the cluster, by arithmetic |
 | Chains of keys in a restore or a roll-forward | About 40 more names for each node, and its recent links |
-| A check of the catalog | 8 GETs, beside its listings |
+| A check of the catalog | 24 GETs, beside its listings |
+
+On real processes, chains of keys cost commits nothing that shows. These are commits a second of `bench/commits/commits.py --seconds 8`, with three brokers and three catalog members on four shared cores, in alternate runs.
+
+| One librdkafka consumer | Without | With |
+|---|---|---|
+| Waits for each, `bucket` | 8, 9 | 8, 9 |
+| Waits for each, `catalog` | 358, 438 | 545, 432 |
+| In the background, at 10,000 events a second | 9,826, 9,875 | 9,852, 9,883 |
 
 moto and gofakes3 both honour the condition. Amazon was not tried. A broker tests it as it starts, and a restore before its first step, since on a store that ignores it a fence could replace a segment.
 
