@@ -21,18 +21,32 @@ import (
 type stepped struct {
 	swappable
 	step func()
+	// A listing's step may swap the catalog while a read beside it begins.
+	swapping sync.Mutex
+}
+
+func (s *stepped) current() catalog.Catalog {
+	s.swapping.Lock()
+	defer s.swapping.Unlock()
+	return s.Catalog
+}
+
+func (s *stepped) swap(to catalog.Catalog) {
+	s.swapping.Lock()
+	defer s.swapping.Unlock()
+	s.Catalog = to
 }
 
 func (s *stepped) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
 	s.step()
 	defer s.step()
-	return s.Catalog.Read(ctx, at, ranges...)
+	return s.current().Read(ctx, at, ranges...)
 }
 
 func (s *stepped) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
 	s.step()
 	defer s.step()
-	return s.Catalog.Commit(ctx, txn)
+	return s.current().Commit(ctx, txn)
 }
 
 type steppedStore struct {
@@ -103,7 +117,7 @@ func pauseAtEveryStep(t *testing.T) (coverUps error) {
 							must(0, awake.Record(s.ctx)) // and so the event is acknowledged
 							time.Sleep(time.Minute)
 							catalogtest.BusyNeighbour(t, old)
-							address.Catalog = old
+							address.swap(old)
 						}
 						steps++
 					}
@@ -136,7 +150,7 @@ func TestNodesThatStampAtOnceAllGetThroughAndStopNobody(t *testing.T) {
 		var nodes sync.WaitGroup
 		for i := range 8 {
 			delay := time.Duration(1+i*i) * time.Millisecond
-			link := &stepped{swappable{s.catalog}, func() { time.Sleep(delay) }}
+			link := &stepped{swappable: swappable{s.catalog}, step: func() { time.Sleep(delay) }}
 			member := must(Visit(s.ctx, link, s.store))
 			nodes.Go(func() {
 				for range 20 {
