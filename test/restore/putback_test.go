@@ -125,10 +125,25 @@ func (w *witness) check(c *harness.Cluster) {
 
 // An imageDam stands between the nodes and the store. While it is shut, it fails the PUTs of images and marks.
 type imageDam struct {
-	t     *testing.T
-	shut  atomic.Bool
-	once  sync.Once
-	proxy *httptest.Server
+	t      *testing.T
+	shutAt atomic.Pointer[time.Time] // nil while it is open
+	once   sync.Once
+	proxy  *httptest.Server
+}
+
+// stampsHeldFor is how long a dam also fails numbered stamps, of which one goes beside each image and would
+// call for a restore. It has an end, since a broker that begins to write cannot acknowledge without one.
+const stampsHeldFor = 15 * time.Second
+
+func (d *imageDam) holdsBack(r *http.Request) bool {
+	shutAt := d.shutAt.Load()
+	if shutAt == nil || r.Method != http.MethodPut {
+		return false
+	}
+	if strings.Contains(r.URL.Path, "/chains/stamps/") {
+		return time.Since(*shutAt) < stampsHeldFor
+	}
+	return strings.Contains(r.URL.Path, "/backups/") || strings.Contains(r.URL.Path, "/cluster/")
 }
 
 func (d *imageDam) detour(_, to, address string) string {
@@ -139,8 +154,7 @@ func (d *imageDam) detour(_, to, address string) string {
 		store := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 		store.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
 		d.proxy = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			isEvidence := strings.Contains(r.URL.Path, "/backups/") || strings.Contains(r.URL.Path, "/cluster/")
-			if d.shut.Load() && r.Method == http.MethodPut && isEvidence {
+			if d.holdsBack(r) {
 				w.WriteHeader(http.StatusForbidden)
 				return
 			}
@@ -156,14 +170,14 @@ func (d *imageDam) detour(_, to, address string) string {
 func (d *imageDam) shutUntil(cat catalog.Reader) (open func()) {
 	ctx, cancel := context.WithCancel(d.t.Context())
 	now := must(cat.Read(ctx, catalog.Latest)).Revision
-	d.shut.Store(true)
+	d.shutAt.Store(new(time.Now()))
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		_ = cat.Watch(ctx, catalog.Key(cluster.EraKey), now, func([]catalog.Change) {
 			d.t.Log("a new era has begun before the put-back, so images are let through")
 			cancel()
 		})
-		d.shut.Store(false)
+		d.shutAt.Store(nil)
 	})
 	d.t.Cleanup(watching.Wait)
 	return cancel
