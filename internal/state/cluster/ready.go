@@ -12,8 +12,8 @@ type obstacle struct {
 }
 
 func (c *Cluster) noteObstacle(ctx context.Context, err error) {
-	if ctx.Err() != nil || c.void.Load() {
-		return
+	if ctx.Err() != nil || c.void.Load() || isFinal(err) {
+		return // there will be no other try
 	}
 	era, _ := c.CurrentEra()
 	c.obstacle.Store(&obstacle{era, err})
