@@ -50,6 +50,37 @@ With 40 bands the last row took 11.4 s, with 60,000 segments.
 - The time to the *first* acknowledgement misleads. It was 8.9 s at the end, but 0.15 s with 40 bands, and 5.9 s in the run that took 62.8 s. Those were probably late answers to commits from before the restart, which was not checked.
 - Simulated time has no processors, no links and no limit on requests, and the catalog is never busy. One node makes about 14,000 GETs a second here, and each trailer takes up to 64 KiB. Real processes will be slower. Nothing was rolled back, so only the claims under way were committed.
 
+## On real processes
+
+`TestAllNodesComeBackAfterARestartAndAPutBackOfThreeMembers` kills all three members under one client, which sends 1,000 events a second to 340 partitions and reads them back.
+The time runs from the members' start until all events that waited are acknowledged, and 300 more. At the end every offset that the client was told must hold its event, and `tarn check` must pass.
+Every process ran on the same four cores of a busy machine, with the `standard` store behind the test's own proxy. No run had a wrong answer or a loss.
+
+Four brokers and a compactor, eight restarts for each build, with the three clusters side by side:
+
+| Build | Seconds | Median |
+|---|---|---|
+| Level 5, whose nodes keep their parts | 1.8 to 2.6 | 2.2 |
+| Before the rejoin without a knock, and the rest of the table above | 7.3 to 8.9 | 8.0 |
+| Now | 5.0 to 7.2 | 5.4 |
+
+**So a restart still takes three seconds more than at level 5.** In three restarts' logs, the first node had dropped its parts and begun to join about two seconds after the members' start. It had checked the bucket and read the claims 1.7 to 2.1 s later,
+and all were ready 0.6 to 1.1 s after that. Brokers with clients took up to 1.3 s longer to close them, but were ready with the others. With seven clusters on those cores, 21 restarts took 6.1 to 11.3 s.
+
+**190 brokers**, with `-outage-brokers 190 -outage-restarts 2 -outage-port-base …`, one run. The nodes took 7.8 GB at most, and 16,133 events were checked. 200 were meant, but only 600 adjacent ports were free.
+
+| Scene | Writes had caught up | With four brokers, 21 runs on crowded cores |
+|---|---|---|
+| A restart. No process exited | 25.4 and 29.8 s | 6.1 to 11.3 s |
+| A put-back, with all nodes killed and started again. It was rolled forward | 41.3 s | 10.5 to 14.8 s |
+| A put-back under running nodes. They had seen the lost revisions, so they sealed it. With `tarn restore` and its acceptance | 74.9 s | 32.6 to 40.5 s |
+
+- Each time that it was rolled forward, one node did so for all. After the first restart all 190 had joined again within about 10 s, and after the second all but two had within about 12.
+- The other 15 s were a storm: the leader changed for slowness, brokers dropped out of the list and closed their connections, and PUTs timed out. The four cores were full, which is the likely cause. It was not profiled, and not repeated on more cores.
+  So this shows that the fleet comes back whole, and does not show that it does so in 15 s.
+- **The first try never got going.** 200 brokers at the catalog's own priority kept dropping out of the list for two minutes, with no load at all. The run above had them at `nice 15` and `GOMAXPROCS=2`, much as `test/fleet` does.
+- **The tests of put-backs had stopped rolling forward,** and still passed, since they accept a restore too. A numbered stamp now goes beside each image, and passed the proxy that withholds images. It holds those back as well.
+
 ## One state machine
 
 `state/cluster/trust.go` replaces doubts, absences and lapses with one count of lapses and two proofs: *checked* against marks and images, and *cleared* by rolling forward. It has no lock, clock or I/O.
@@ -67,4 +98,4 @@ Without vouching, either one node's broken connection stops the whole cluster fo
 - A process that starts anew still waits up to two seconds for its knock. That gives the first turn to nodes whose bucket is known to be the cluster's.
 - After a restart of a catalog that is at its quota, brokers serve nothing until it takes writes. That was run only with failing commits in simulated time.
 - A node keeps its caches if the catalog is put back with its members' memory. This was argued, and not run.
-- Nothing from "How long the outage lasts" on has been run on real processes.
+- No fleet has been run on real processes at the peak's load, where the trailers cost most.

@@ -42,6 +42,6 @@ We first blamed the lack of CPU. Level 5 on the same cores at the same time disp
 
 ## What is left
 
-- A restart still takes about twice as long as at level 5. In one sample a second went on closing clients' connections, one on the checks of a start, two on the knock, and one on the first mark.
-  The knock could be left out while no era has begun in the new run. It also guards against a copy of the bucket, so that was not done in haste.
-- If the catalog restarts while the store is away, brokers answer nothing, as documented. But `/readyz` stayed 200 for those 35 s, until the lease ran out. Level 5 was not compared.
+- A restart still took about twice as long as at level 5. In one sample a second went on closing clients' connections, one on the checks of a start, two on the knock, and one on the first mark.
+  A node that rejoins has since [dropped the last two](one-run.md#on-real-processes).
+- If the catalog restarts while the store is away, brokers answer nothing, as documented. But `/readyz` stayed 200 for those 35 s, until the lease ran out. That is [fixed](bug-nodes-wait-without-saying-why.md).
