@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -201,6 +202,21 @@ func TestASickWriterHoldsUpTheOthersOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The uploads behind it are prompt. Should they end the probation, it would be claimed again, and cut again.
+func TestOneUploadThatHangsCausesOneCut(t *testing.T) {
+	inZones(t, func(t *testing.T, z *zones) {
+		var hung atomic.Bool
+		z.brokers[2].before(objstore.OpPut, segment.Folder, func(ctx context.Context) error {
+			if hung.Swap(true) {
+				return nil
+			}
+			return backoff.Sleep(ctx, 3*time.Second)
+		})
+		z.during(10*time.Second).wantBelow(t, time.Second, 1, 2)
+		z.wantTerms(2)
+	})
 }
 
 func TestADeadWriterIsCutAtOnce(t *testing.T) {

@@ -58,7 +58,7 @@ type writerRecord struct {
 	mu     sync.Mutex
 	joined time.Time
 	upload usualTime // from an Offer until it is Stored
-	// Probation ends at the first prompt upload after its time is up.
+	// Probation ends at the first prompt upload after its time is up, unless an earlier one still hangs.
 	onProbation bool
 	probation   penalty
 }
@@ -71,7 +71,7 @@ func (w *writerRecord) patience() time.Duration {
 	return min(max(patientUploads*time.Duration(w.upload), minPatience), maxPatience)
 }
 
-// uploaded takes in the time of one upload. slow says that it would have caused a cut.
+// uploaded takes in the time of one upload. slow says that it, or one still under way, would have caused a cut.
 func (w *writerRecord) uploaded(took time.Duration, slow bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
