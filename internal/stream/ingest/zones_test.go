@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -82,8 +84,11 @@ func writeInZones(t *testing.T, gets objstore.Hook) (conflicts float64) {
 func TestZonesThatTakeTurnsLoseFewCommitsAndReadASegmentOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var gets, twinned atomic.Int64
-		conflicts := writeInZones(t, func(ctx context.Context, _ objstore.Call, do func() error) error {
-			gets.Add(1)
+		conflicts := writeInZones(t, func(ctx context.Context, c objstore.Call, do func() error) error {
+			// How many looks at the lease begin before an instant PUT ends them is up to the scheduler.
+			if !strings.HasPrefix(c.Name, cluster.Folder+"ended/") {
+				gets.Add(1)
+			}
 			if objstore.IsUrgent(ctx) {
 				twinned.Add(1)
 			}
@@ -94,7 +99,7 @@ func TestZonesThatTakeTurnsLoseFewCommitsAndReadASegmentOnce(t *testing.T) {
 		if conflicts > commits/10 {
 			t.Errorf("%v of %d commits were lost", conflicts, commits)
 		}
-		if gets.Load() > othersSegments*11/10 || twinned.Load() < othersSegments*9/10 {
+		if gets.Load() > othersSegments || twinned.Load() < othersSegments*9/10 {
 			t.Errorf("%d GETs for %d segments, and %d of them twinned", gets.Load(), othersSegments, twinned.Load())
 		}
 	})
