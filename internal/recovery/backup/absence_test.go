@@ -120,6 +120,29 @@ func TestANodeThatIsPausedJustBeforeItsCommitGivesOutNoOffsetInACatalogThatWasPu
 	})
 }
 
+// Brokers learn of entries by watching. Only its silence shows a catalog that is put back with its memory.
+func TestAWatchTellsOfNoCommitInACatalogThatWasPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.restart(s.catalog)
+		awake := s.node(false)
+		must(0, awake.Record(s.ctx))
+		address := &swappable{s.catalog}
+		away := must(s.startOn(address, s.store)).cfg.Cluster
+		old := catalogtest.Copy(t, s.catalog)
+		s.append(s.member, 0)
+		must(0, awake.Record(s.ctx))
+		time.Sleep(time.Minute)
+		address.Catalog = old
+
+		late := must(old.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("object", nil)}}))
+		err := away.Catalog().Watch(timeout(t, time.Minute), catalog.Key("object"), late.Revision-1, func([]catalog.Change) { t.Error("it is told of the commit") })
+		if !errors.Is(err, cluster.ErrMismatch) {
+			t.Error(err)
+		}
+	})
+}
+
 // runningNodes returns nodes that follow their cluster, each through the same link, and their store.
 func (s *scene) runningNodes(count int, link catalog.Catalog) (nodes []*cluster.Cluster, _ *slowToList) {
 	store := &slowToList{Store: s.store}
