@@ -79,4 +79,15 @@ Both are by reading. One reply without the stand-in is enough, if it is the firs
 - **The producer asks over a connection on which it has not written.** That broker has then seen only what an admin client sends, which would wait for a stand-in in vain.
   `TestALibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat` is expected to fail, and `TestOnlyLibrdkafkasProducersAreShownStandIns` requires the opposite answer to the same bytes.
   Not built: a second port on each broker, as the stand-ins' address, that lists no groups and refuses every batch. It would serve both clients, wherever that port can be reached.
-- **The broker that is asked started after the loss,** and never saw the lost one. The catalog would have to keep who was a member lately.
+
+## A broker that starts after the loss
+
+It never saw the lost one, and so had no stand-in for it. Now each broker holds a second key, in `lately/`, whose lease outlasts it by 70 to 105 s, and a starting broker reads those once.
+
+| Option | Verdict |
+|---|---|
+| One key that lists recent members | 200 starting brokers would take turns at one compare-and-swap. Not built |
+| A key for each broker, with no lease | Somebody must prune them, and a pruned broker that wakes must write its own again. Not built |
+| **A long lease, outside the watched prefix** | Chosen: six renewals a second for 200 brokers, by computation, and no watch. A clean stop ends it, and owes no reply |
+
+It was tested in virtual time only. The first test stopped its broker cleanly, so it now cuts that one off.
