@@ -37,6 +37,24 @@ The catalog is sealed, and the restore then leaves a recorded hole, from the sam
 
 **Cost.** One more listing in a roll-forward, and a GET for each recent statement. Each broker reads one entry for each of its bands, once in an era. We have not measured either.
 
-**What remains.** Every broker that knew has died without a word. Or its word comes after the roll-forward, which waits for no broker: offsets can then be reused until that broker has joined again and sealed the catalog.
-
 **Tests.** `TestAPutBackIsNoticedThoughTheSegmentOfItsLastCommitsIsLost`, `TestWhatABrokerSawSealsNoCatalogThatHasItOrNeedNot`, and on real processes `TestAPutBackWithItsLastSegmentRepeatsNoOffsetIfABrokerOutlivesTheCatalog`.
+
+## A broker that speaks late
+
+That roll-forward waited for nobody. A broker that was merely slower to leave its run sealed the catalog only after offsets had been given out again, and not at all if it exited or its position had been trimmed.
+
+| Whom to wait for | Verdict |
+|---|---|
+| The announced brokers | The first plan, dropped on reading the code. A broker withdraws its announcement as it leaves a run, which is just when it is needed. A paused one's lasts 2 s |
+| Nobody in particular, for a fixed time | Every restart would pay it |
+| **Brokers that have put themselves on a list without a lease** | Chosen, and the only one built |
+
+Between two eras each broker compares its memory with the catalog, stores a statement only if something is lacking, and then writes one key. The node that rolls forward waits for those keys, until 3 s after it began, and then reads the statements.
+It reads them six more times over the next minute, since a broker that stops has 15 s to store one. A tool that rolls forward waits too, but does not read again.
+A trimmed position is sought in the trail, in the background and in at most 256 objects. The search ends at the first claim of the same era, since no catalog is put back within one.
+
+**Cost.** Two commits and one more read for each broker in an era. A broker that died without a word delays one roll-forward by up to 3 s, and is then taken off the list. The bound is a guess, and nothing was measured with 200 brokers.
+
+**What remains** is [a limit](../docs/reference/limits/lost-newest-segment-with-the-catalog.md): every broker that knew is dead, silent for longer, or not on the old catalog's list.
+
+**Tests** are in `internal/recovery/backup/words_test.go`.

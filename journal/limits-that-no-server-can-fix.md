@@ -77,18 +77,13 @@ Not run: Kafka for held settings, users, ACLs or records; Confluent's registry, 
 | A late Produce | Holds for a new connection, and for `acks=0` | Some nameless clients would survive a close, but others would fail or lose a healthy send |
 | A restore from an old file | Holds. A released program wrote those bytes, and a guess [swapped two events](bug-sweep-takes-the-late-claims-of-unfolded-events.md). That both orders leave the same bytes is argued | |
 | A put-back with its last segment, when every broker that knew is dead | Holds, and joins the limit of the newest segment | A hole for each stranded or damaged segment would cover some cases, and follow any crash under load |
+| The same, when a broker that knows is paused for long | Holds once the three fixes that the judge named [are built](bug-rolling-forward-passes-a-lost-segment.md#a-broker-that-speaks-late), which it has not seen. Such a broker looks dead | The bound of 3 s. A longer one would delay every restart at which a broker has died |
 | The stand-in store's old volume | Holds for a lone node | Several nodes confirm PUTs while the next one is away. Otherwise one outage would stop two nodes' writes, in a store that is only for tests |
 | A reused Protobuf number | Holds | Withholding the name is wrong in neither history, but fails queries of every renamed field |
 | [librdkafka repeats at a pause](bug-librdkafka-repeats-at-a-pause.md) | Holds where the producer has not written on that connection. The check also found a fixable part, a broker that starts after the loss, which was then fixed | A second port for stand-ins, which today's deployments do not open |
 | Spark's cache | Holds | A bound below 80 s would fail slow statements sooner, and zero would fail all |
 | Lent keys | Not impossible. It is a credential with a stated life | A gateway (commit `a629623c`) ended them in time. It cost a broker about 2 core-seconds a GiB, scans took two to three times as long, and Trino's documented settings stopped working |
 | A schema's id confirms a guess | Holds for ids that exist. The guesser has the whole text, and learns no subject | [Hashed ids](bug-an-id-confirms-a-hidden-schema.md) would hide new schemas. 31 bits collide, and ids would no longer count up |
-
-## Still known issues
-
-| Case | What no server can fix | The fix that is left |
-|---|---|---|
-| A put-back does not wait for a broker that knows | A broker that is paused for long looks dead | Wait a bounded time for the listed brokers' word before giving out offsets. Read statements once more afterwards. Look for a trimmed position in the trail |
 
 ## Misfiled
 

@@ -19,8 +19,12 @@ const (
 	statementTimeoutAfterLoss = 15 * time.Second
 )
 
+func (p *parts) asWitness() backup.Witness {
+	return backup.Witness{Broker: p.cfg.Self.ID, Log: p.witness}
+}
+
 func (p *parts) verifyEras(ctx context.Context) {
-	backup.KeepVerifyingWitnessed(ctx, p.member, p.witness)
+	p.asWitness().KeepVerifying(ctx, p.member, p.store)
 }
 
 // leaveStatement tells a restore or a roll-forward what this broker knows, if its catalog may be lost. The sequencer must have stopped.
@@ -33,6 +37,7 @@ func (p *parts) leaveStatement(ctx context.Context, stoppedBy error) {
 	case errors.Is(stoppedBy, cluster.ErrReplaced), errors.Is(stoppedBy, cluster.ErrMismatch):
 		timeout = statementTimeoutAfterLoss
 	case p.catalogAnswers(ctx):
+		p.withdraw(ctx)
 		return
 	}
 
@@ -43,6 +48,13 @@ func (p *parts) leaveStatement(ctx context.Context, stoppedBy error) {
 	if err := witness.Put(ctx, p.store, p.member.NewName(), statement); err != nil {
 		p.cfg.Logger.Info("cannot store this broker's last commits; a restore may leave a hole for events that were never acknowledged", "error", err)
 	}
+}
+
+// withdraw may fail, which delays one roll-forward.
+func (p *parts) withdraw(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastReadTimeout)
+	defer cancel()
+	_ = p.asWitness().Withdraw(ctx, p.member)
 }
 
 func (p *parts) catalogAnswers(ctx context.Context) bool {

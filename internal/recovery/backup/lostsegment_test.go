@@ -110,7 +110,7 @@ func TestAPutBackIsNoticedThoughTheSegmentOfItsLastCommitsIsLost(t *testing.T) {
 		},
 		"by the broker that rolls forward": func(c *claimer, old *catalog.Memory, seen *witness.Log) error {
 			member := must(cluster.Join(c.ctx, old, c.store))
-			_, err := Open(c.ctx, Config{Catalog: member.Catalog(), Store: c.store, Cluster: member, Witness: seen, Logger: quiet})
+			_, err := Open(c.ctx, Config{Catalog: member.Catalog(), Store: c.store, Cluster: member, Witness: Witness{Log: seen}, Logger: quiet})
 			return err
 		},
 		"by a broker after another has rolled forward": func(c *claimer, old *catalog.Memory, seen *witness.Log) error {
@@ -170,7 +170,7 @@ func TestWhatABrokerSawSealsNoCatalogThatHasItOrNeedNot(t *testing.T) {
 				member := must(c.startOn(happen(c, old, topics), c.store)).cfg.Cluster
 				era, _ := member.CurrentEra()
 				before := len(seen.Unverified(era))
-				must(0, VerifyWitnessed(c.ctx, member, seen))
+				must(0, c.verifyAsABroker(member, seen))
 				if after := len(seen.Unverified(era)); before != 1 || after != 0 {
 					t.Errorf("%d claims were unverified, and %d still are", before, after)
 				}
@@ -190,28 +190,6 @@ func TestAPutBackPastALostSegmentIsNoticedThoughEveryBrokerDied(t *testing.T) {
 		var verdict error
 		if _, err := c.startOn(old, c.store); err == nil {
 			verdict = errors.New("a node serves a catalog that lacks two acknowledged segments")
-		}
-		knownbug.Shows(c.t, verdict)
-	})
-}
-
-func TestAPutBackIsNoticedByABrokerThatReturnsAfterThePositionIsTrimmed(t *testing.T) {
-	eachLoss(t, func(c *claimer, lose func(string)) {
-		old, seen := c.putBackPastALoss(1, lose)
-		member := must(c.startOn(old, c.store)).cfg.Cluster
-		c.era, _ = member.CurrentEra()
-		opener := c.band.Opener(must(lane.Log{Catalog: old}.ReadNewest(c.ctx, c.band)), 0, 0)
-		c.tip = opener
-		c.committed = opener.Position
-		kept := c.claim() // the opener took the lost claim's position, and is trimmed
-		must(old.Commit(c.ctx, catalog.Txn{Then: []catalog.Op{
-			catalog.Delete(catalog.Range{Start: c.band.Key(0), End: c.band.Key(kept.Position)}),
-			catalog.Put(c.band.Key(kept.Position), kept.Encode()),
-		}}))
-
-		var verdict error
-		if err := VerifyWitnessed(c.ctx, member, seen); err == nil {
-			verdict = errors.New("a broker serves a catalog that lacks a commit which it saw")
 		}
 		knownbug.Shows(c.t, verdict)
 	})

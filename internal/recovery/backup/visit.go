@@ -38,7 +38,7 @@ func CatchUp(ctx context.Context, c *cluster.Cluster, store objstore.Store, log 
 	if err := VerifyNoCopy(ctx, c, store); err != nil {
 		return err
 	}
-	c.RollForwardWith(roller{c, store, log}.heldAgainst(nil))
+	c.RollForwardWith(roller{c, store, log}.heldAgainst(nil, nil))
 	return c.CatchUp(ctx, false)
 }
 

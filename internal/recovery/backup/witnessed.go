@@ -30,12 +30,24 @@ const (
 	maxParallelStatements = 256
 	// witnessEvery is how soon a running broker notices a new era. Until there is one it reads nothing.
 	witnessEvery = 100 * time.Millisecond
+	// Statements are read again after firstReread, and then after twice as long each time, for about a minute.
+	firstReread = time.Second
+	rereads     = 6
+	// maxRolledEras bounds those whose statements wait to be read again.
+	maxRolledEras = 8
+	// maxTrailReads bounds the search for one trimmed claim.
+	maxTrailReads = 256
 )
 
-// heldAgainst returns a cluster.RollForward that fails unless the catalog ends up with all that brokers saw committed. own may be nil.
-func (r roller) heldAgainst(own *witness.Log) cluster.RollForward {
+// heldAgainst returns a cluster.RollForward that fails unless the catalog ends up with all that brokers saw committed.
+// It sends the era to rolled. That and own may be nil.
+func (r roller) heldAgainst(own *witness.Log, rolled chan<- cluster.Era) cluster.RollForward {
 	return func(ctx context.Context, era cluster.Era, commit cluster.CommitFunc) error {
+		deadline := time.Now().Add(wordPatience)
 		if err := r.roll(ctx, era, commit); err != nil {
+			return err
+		}
+		if err := r.awaitWords(ctx, deadline, commit); err != nil {
 			return err
 		}
 		// These come last, since brokers store them as they leave the catalog's earlier run.
@@ -43,11 +55,52 @@ func (r roller) heldAgainst(own *witness.Log) cluster.RollForward {
 		if err != nil {
 			return err
 		}
-		return requireCommitted(ctx, r.cluster.Catalog(), append(stated, own.Unverified(era+1)...))
+		if _, err := requireCommitted(ctx, r.cluster.Catalog(), append(stated, own.Unverified(era+1)...)); err != nil {
+			return err
+		}
+		select {
+		case rolled <- era:
+		default:
+		}
+		return nil
 	}
 }
 
-// readStatements returns each band's newest claim that a statement has from an era on.
+// readLateStatements holds each of this node's roll-forwards against the statements that land after it.
+// Their brokers may have exited since. It runs until ctx ends, or until it has sealed the catalog.
+func (r *Recorder) readLateStatements(ctx context.Context) error {
+	eras, ctx := errgroup.WithContext(ctx)
+	for {
+		select {
+		case <-ctx.Done():
+			return eras.Wait()
+		case era := <-r.rolled:
+			eras.Go(func() error { return roller{r.cfg.Cluster, r.cfg.Store, r.cfg.Logger}.reread(ctx, era) })
+		}
+	}
+}
+
+func (r roller) reread(ctx context.Context, era cluster.Era) error {
+	for done := 0; done < rereads && backoff.Sleep(ctx, firstReread<<done) == nil; {
+		// If this node was overtaken by a lapse, the claims may not all be committed yet.
+		if now, _ := r.cluster.CurrentEra(); now <= era {
+			continue
+		}
+		stated, err := r.readStatements(ctx, era)
+		if err == nil {
+			stated = slices.DeleteFunc(stated, func(claim *lane.BandEntry) bool { return cluster.Era(claim.Era) != era })
+			err = requireKept(ctx, lane.Log{Catalog: r.cluster.Catalog(), Store: r.store}, stated)
+		}
+		if errors.Is(err, cluster.ErrLacksEntries) {
+			return r.cluster.Abandon(ctx, err)
+		} else if err == nil {
+			done++
+		}
+	}
+	return nil
+}
+
+// readStatements returns each band's newest claim that a statement has, for an era and for each later one.
 func (r roller) readStatements(ctx context.Context, era cluster.Era) (stated []*lane.BandEntry, _ error) {
 	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, cluster.Keys)
 	if err != nil {
@@ -56,7 +109,11 @@ func (r roller) readStatements(ctx context.Context, era cluster.Era) (stated []*
 	from := cluster.DecodeFence(view.Ranges[0]).OldestSegment()
 
 	var mu sync.Mutex
-	newest := map[lane.Band]*lane.BandEntry{}
+	type bandInEra struct {
+		band lane.Band
+		era  cluster.Era
+	}
+	newest := map[bandInEra]*lane.BandEntry{}
 	reads, reading := errgroup.WithContext(objstore.Foreground(ctx))
 	reads.SetLimit(maxParallelStatements)
 	for object, err := range claims.ListGenerations(reading, r.store, lane.Folder, from, cluster.NoObjects) {
@@ -77,9 +134,10 @@ func (r roller) readStatements(ctx context.Context, era cluster.Era) (stated []*
 			defer mu.Unlock()
 			for _, claim := range s.Committed {
 				of := cluster.Era(claim.Era)
-				isNewest := newest[claim.Band] == nil || claim.Position > newest[claim.Band].Position
+				at := bandInEra{claim.Band, of}
+				isNewest := newest[at] == nil || claim.Position > newest[at].Position
 				if of.Epoch() == era.Epoch() && of >= era && isNewest {
-					newest[claim.Band] = claim
+					newest[at] = claim
 				}
 			}
 			return nil
@@ -107,9 +165,10 @@ func ReadStatement(ctx context.Context, store objstore.Store, object string) (s 
 }
 
 // requireCommitted returns cluster.ErrLacksEntries if the catalog shows that it has lost one of some claims.
-func requireCommitted(ctx context.Context, cat catalog.Reader, witnessed []*lane.BandEntry) error {
+// Otherwise it returns those of which only the trail can tell.
+func requireCommitted(ctx context.Context, cat catalog.Reader, witnessed []*lane.BandEntry) (trimmed []*lane.BandEntry, _ error) {
 	if len(witnessed) == 0 {
-		return nil
+		return nil, nil
 	}
 	ranges := make([]catalog.Range, len(witnessed))
 	for i, claim := range witnessed {
@@ -118,20 +177,51 @@ func requireCommitted(ctx context.Context, cat catalog.Reader, witnessed []*lane
 	}
 	view, err := cat.Read(ctx, catalog.Latest, ranges...)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var lacking []*lane.BandEntry
 	for i, claim := range witnessed {
-		if len(view.Ranges[i]) == 0 || isInPlaceOf(view.Ranges[i][0], claim) {
+		if len(view.Ranges[i]) == 0 {
+			lacking = append(lacking, claim)
+			continue
+		}
+		switch e, err := lane.DecodeBandItem(view.First(i)); {
+		case err != nil: // damage alone must not call for a restore
+		case isInPlaceOf(e, claim):
+			lacking = append(lacking, claim)
+		case !endsSearch(e, claim):
+			trimmed = append(trimmed, claim)
+		}
+	}
+	return trimmed, requireDropped(ctx, cat, lacking)
+}
+
+// requireKept is requireCommitted, and also searches the trails. That may take long, so nothing waits for it.
+func requireKept(ctx context.Context, log lane.Log, witnessed []*lane.BandEntry) error {
+	trimmed, err := requireCommitted(ctx, log.Catalog, witnessed)
+	if err != nil {
+		return err
+	}
+	var lacking []*lane.BandEntry
+	for _, claim := range trimmed {
+		replaced, err := isReplacedInTrail(ctx, log, claim)
+		if err != nil {
+			return err
+		}
+		if replaced {
 			lacking = append(lacking, claim)
 		}
 	}
+	return requireDropped(ctx, log.Catalog, lacking)
+}
+
+// requireDropped returns cluster.ErrLacksEntries unless the topics of all the lacking claims are deleted.
+func requireDropped(ctx context.Context, cat catalog.Reader, lacking []*lane.BandEntry) error {
 	if len(lacking) == 0 {
 		return nil
 	}
-
 	// The topics are read after the entries, so they show every deletion that has taken a band's entries away.
-	view, err = cat.Read(ctx, catalog.Latest, topic.Keys)
+	view, err := cat.Read(ctx, catalog.Latest, topic.Keys)
 	if err != nil {
 		return err
 	}
@@ -143,26 +233,66 @@ func requireCommitted(ctx context.Context, cat catalog.Reader, witnessed []*lane
 	return fmt.Errorf("a broker saw entry %d of band %d committed: %w", lacking[0].Position, lacking[0].Band, cluster.ErrLacksEntries)
 }
 
-// isInPlaceOf reports whether a sequencer has given a claim's position to another entry.
-func isInPlaceOf(item catalog.Item, claim *lane.BandEntry) bool {
-	e, err := lane.DecodeBandItem(item)
-	if err != nil || e.Position != claim.Position || e.Broker == lane.Nobody {
-		return false // it is damaged, trimmed, or a repair's
+// isInPlaceOf reports whether a sequencer, and not a repair, has given a claim's position to another entry.
+func isInPlaceOf(e, claim *lane.BandEntry) bool {
+	return e.Position == claim.Position && e.Broker != lane.Nobody && (e.Era != claim.Era || e.Term != claim.Term)
+}
+
+// endsSearch reports whether the entries before e tell nothing more of a claim. No catalog is put back within an era.
+func endsSearch(e, claim *lane.BandEntry) bool {
+	return e.Position <= claim.Position || e.Kind == lane.KindClaim && e.Era <= claim.Era
+}
+
+// isReplacedInTrail is isInPlaceOf for a trimmed position. A trail that is swept or damaged proves nothing.
+func isReplacedInTrail(ctx context.Context, log lane.Log, claim *lane.BandEntry) (bool, error) {
+	band, err := log.ReadBand(ctx, claim.Band)
+	if err != nil {
+		return false, unlessDamage(err)
 	}
-	return e.Era != claim.Era || e.Term != claim.Term
+	// Only the lanes in use have a trail, and that of the one which has been in use longest goes back furthest.
+	reads := 0
+	for i, id := range claim.Band.Lanes() {
+		for at := band.Checkpoints[i].Trail(); at.Object != "" && reads < maxTrailReads; reads++ {
+			previous, entries, err := log.ReadBandTrail(ctx, id, at)
+			if err != nil {
+				return false, unlessDamage(err)
+			}
+			for _, e := range slices.Backward(entries) {
+				if endsSearch(e, claim) {
+					return isInPlaceOf(e, claim), nil
+				}
+			}
+			at = previous
+		}
+	}
+	return false, nil
+}
+
+func unlessDamage(err error) error {
+	if damage.Is(err) {
+		return nil
+	}
+	return err
 }
 
 // VerifyWitnessed seals the catalog and stops c if an era has begun without a claim that this broker saw committed.
-// It keeps trying while the catalog cannot be read.
+// It keeps trying while the catalog cannot be read, and leaves trimmed positions to KeepVerifying.
 func VerifyWitnessed(ctx context.Context, c *cluster.Cluster, own *witness.Log) error {
+	return verifyWith(ctx, c, own, func(witnessed []*lane.BandEntry) ([]*lane.BandEntry, error) {
+		return requireCommitted(ctx, c.Catalog(), witnessed)
+	})
+}
+
+// verifyWith takes a check that returns the claims which it has left open.
+func verifyWith(ctx context.Context, c *cluster.Cluster, own *witness.Log, check func([]*lane.BandEntry) ([]*lane.BandEntry, error)) error {
 	retry := backoff.Backoff{Min: witnessEvery, Max: 2 * time.Second}
 	for {
 		era, _ := c.CurrentEra()
 		witnessed := own.Unverified(era)
-		err := requireCommitted(ctx, c.Catalog(), witnessed)
+		open, err := check(witnessed)
 		switch {
 		case err == nil:
-			own.Verified(witnessed)
+			own.Verified(slices.DeleteFunc(witnessed, func(claim *lane.BandEntry) bool { return slices.Contains(open, claim) }))
 			return nil
 		case errors.Is(err, cluster.ErrLacksEntries):
 			return c.Abandon(ctx, err)
@@ -172,17 +302,37 @@ func VerifyWitnessed(ctx context.Context, c *cluster.Cluster, own *witness.Log) 
 	}
 }
 
-// KeepVerifyingWitnessed calls VerifyWitnessed in each new era, until ctx ends or that fails.
-func KeepVerifyingWitnessed(ctx context.Context, c *cluster.Cluster, own *witness.Log) {
-	var verified cluster.Era
-	for backoff.Sleep(ctx, witnessEvery) == nil {
-		era, _ := c.CurrentEra()
-		if era == verified {
-			continue
+// KeepVerifying enlists w in each new era, and does VerifyWitnessed with the trails. It runs until ctx ends or c has stopped.
+func (w Witness) KeepVerifying(ctx context.Context, c *cluster.Cluster, store objstore.Store) {
+	var enlisting sync.WaitGroup
+	defer enlisting.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	enlisting.Go(func() { inEachEra(ctx, c, func() error { return w.enlist(ctx, c) }) })
+	inEachEra(ctx, c, func() error {
+		err := verifyWith(ctx, c, w.Log, func(witnessed []*lane.BandEntry) ([]*lane.BandEntry, error) {
+			return nil, requireKept(ctx, lane.Log{Catalog: c.Catalog(), Store: store}, witnessed)
+		})
+		if err != nil {
+			cancel() // c has stopped, and says why
 		}
-		if VerifyWitnessed(ctx, c, own) != nil {
-			return // c has stopped, and says why
+		return err
+	})
+}
+
+// inEachEra calls work until it has succeeded in the current one, for as long as ctx lasts.
+func inEachEra(ctx context.Context, c *cluster.Cluster, work func() error) {
+	retry := backoff.Backoff{Min: witnessEvery, Max: 2 * time.Second}
+	var done *cluster.Era
+	for ctx.Err() == nil {
+		switch era, _ := c.CurrentEra(); {
+		case done != nil && *done == era:
+			_ = backoff.Sleep(ctx, witnessEvery)
+		case work() == nil:
+			done = &era
+			retry.Reset()
+		default:
+			_ = retry.Wait(ctx)
 		}
-		verified = era
 	}
 }

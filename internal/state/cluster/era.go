@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/base/wake"
@@ -95,6 +96,8 @@ type eras struct {
 	recorded    catalog.Revision // the newest revision of EraKey that the transcript is known to have
 	rollForward RollForward
 	awaitImage  func(context.Context, catalog.Revision) error
+
+	word atomic.Pointer[Word]
 
 	news  chan struct{} // an era has begun or ended, or the bucket has moved
 	asked chan struct{} // another node waits for an answer

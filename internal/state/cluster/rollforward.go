@@ -93,6 +93,9 @@ type quest struct {
 	slowest      time.Duration
 	failedAt     time.Time // when it last failed to roll forward
 	failingSince time.Time // zero unless its last write failed
+
+	spoke    bool // it has given its Word
+	spokeFor string
 }
 
 // secureEra works on this node's lapse, and on an era that has ended, until done.
@@ -164,6 +167,9 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	if answered || keys.sealed {
 		c.doubts.resolve(func(t *trust) { t.clear(lapse) })
 		q.failingSince = time.Time{}
+	}
+	if !keys.isOpen() && !keys.sealed {
+		c.giveWord(ctx, keys.rolling.Value)
 	}
 	lapsed := c.doubts.hasLapsed()
 	patience := slowCalls * q.slowest
@@ -268,6 +274,8 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	if signed == 0 {
 		return err
 	}
+
+	c.giveWord(ctx, token)
 
 	// Nodes that roll forward side by side share the token. So none undoes another's work, however slow all are.
 	commit := func(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {

@@ -1,0 +1,128 @@
+package backup
+
+// A roll-forward waits a bounded time for the word of each broker that may know of a lost commit.
+// Announcements cannot say who those are, since a broker withdraws its own as it leaves a run of the catalog.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/witness"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Both kinds of key end in a broker's id, and have no value. The second is written only between two eras.
+const (
+	witnessesPrefix = "witnesses/"
+	listedPrefix    = witnessesPrefix + "listed/"
+	heardPrefix     = witnessesPrefix + "heard/"
+)
+
+const (
+	// wordPatience is what a dead broker adds to a roll-forward at most, and only to one.
+	wordPatience = 3 * time.Second
+	wordPoll     = 25 * time.Millisecond
+)
+
+// A Witness is a broker, with what it has seen committed.
+type Witness struct {
+	Broker int32
+	Log    *witness.Log
+}
+
+func (w Witness) key(prefix string) string { return prefix + strconv.Itoa(int(w.Broker)) }
+
+// enlist has roll-forwards wait for w.
+func (w Witness) enlist(ctx context.Context, c *cluster.Cluster) error {
+	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(w.key(listedPrefix), nil)}})
+	return err
+}
+
+// Withdraw is for a broker that is about to exit, so that no roll-forward waits for it.
+func (w Witness) Withdraw(ctx context.Context, c *cluster.Cluster) error {
+	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: unlisting(strconv.Itoa(int(w.Broker)))})
+	return err
+}
+
+func unlisting(id string) []catalog.Op {
+	return []catalog.Op{catalog.Delete(catalog.Key(listedPrefix + id)), catalog.Delete(catalog.Key(heardPrefix + id))}
+}
+
+// word first stores a statement, if the catalog lacks something that w saw. After a plain crash it lacks nothing.
+func (w Witness) word(c *cluster.Cluster, store objstore.Store) cluster.Word {
+	return func(ctx context.Context, commit cluster.CommitFunc) error {
+		ctx, cancel := context.WithTimeout(ctx, wordPatience)
+		defer cancel()
+		era, _ := c.CurrentEra()
+		_, err := requireCommitted(ctx, c.Catalog(), w.Log.Unverified(era+1))
+		if errors.Is(err, cluster.ErrLacksEntries) {
+			statement := w.Log.Statement(era, 0)
+			statement.Terms = nil // those are only for a broker that can send nothing more
+			err = witness.Put(ctx, store, c.NewName(), statement)
+		}
+		if err != nil {
+			return err
+		}
+		_, err = commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(w.key(heardPrefix), nil)}})
+		return err
+	}
+}
+
+// awaitWords returns once every listed broker has given its word, or at the deadline. It then unlists the silent ones.
+func (r roller) awaitWords(ctx context.Context, deadline time.Time, commit cluster.CommitFunc) error {
+	for {
+		last := !time.Now().Before(deadline)
+		silent, err := readSilent(ctx, r.cluster.Catalog())
+		if err != nil || len(silent) == 0 {
+			return err
+		}
+		if last {
+			r.log.Warn("some brokers have not said what they saw committed; going on without them", "brokers", len(silent), "first", silent[0])
+			return unlist(ctx, silent, commit)
+		}
+		if err := backoff.Sleep(ctx, wordPoll); err != nil {
+			return err
+		}
+	}
+}
+
+// readSilent returns the ids of the listed brokers that have given no word since the era ended and the catalog last started.
+func readSilent(ctx context.Context, cat catalog.Reader) (ids []string, _ error) {
+	view, err := cat.Read(ctx, catalog.Latest,
+		catalog.Key(cluster.EraKey), catalog.Key(cluster.IncarnationKey), catalog.Prefix(listedPrefix), catalog.Prefix(heardPrefix))
+	if err != nil {
+		return nil, err
+	}
+	since := max(view.First(0).Revision, view.First(1).Revision)
+	heard := map[string]bool{}
+	for _, item := range view.Ranges[3] {
+		heard[strings.TrimPrefix(item.Key, heardPrefix)] = item.Revision > since
+	}
+	for _, item := range view.Ranges[2] {
+		if id := strings.TrimPrefix(item.Key, listedPrefix); !heard[id] {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
+// unlist keeps dead brokers from delaying the next roll-forward too. One that lives enlists again in the new era.
+func unlist(ctx context.Context, ids []string, commit cluster.CommitFunc) error {
+	for some := range slices.Chunk(ids, maxRolledEntries/2) {
+		var txn catalog.Txn
+		for _, id := range some {
+			txn.Then = append(txn.Then, unlisting(id)...)
+		}
+		if _, err := commit(ctx, cluster.NoObjects, txn); err != nil {
+			return err
+		}
+	}
+	return nil
+}

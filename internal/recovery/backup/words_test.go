@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/witness"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// rejoin opens a broker that outlived its catalog.
+func (c *claimer) rejoin(cat catalog.Catalog, w Witness) error {
+	member, err := cluster.Join(c.ctx, cat, c.store)
+	if err == nil {
+		_, err = Open(c.ctx, Config{Catalog: member.Catalog(), Store: c.store, Cluster: member, Witness: w, Logger: quiet})
+	}
+	return err
+}
+
+// startAheadOf restarts a catalog and starts a node, which a broker follows after a delay. It returns how that node fared.
+func (c *claimer) startAheadOf(cat catalog.Catalog, late Witness, delay time.Duration) (took time.Duration, _ error) {
+	c.restart(cat)
+	var broker sync.WaitGroup
+	defer broker.Wait()
+	broker.Go(func() {
+		time.Sleep(delay)
+		_ = c.rejoin(cat, late)
+	})
+	began := time.Now()
+	_, err := c.startOn(cat, c.store)
+	return time.Since(began), err
+}
+
+// listedBrokerSeesALoss returns a catalog that lacks a commit, and a broker on its list that saw it.
+func (c *claimer) listedBrokerSeesALoss(lose func(string)) (*catalog.Memory, Witness) {
+	must(0, Witness{Broker: 7}.enlist(c.ctx, c.member))
+	old, seen := c.putBackPastALoss(1, lose)
+	return old, Witness{Broker: 7, Log: seen}
+}
+
+func TestARollForwardWaitsForTheWordOfABrokerThatKnowsOfALoss(t *testing.T) {
+	eachLoss(t, func(c *claimer, lose func(string)) {
+		old, late := c.listedBrokerSeesALoss(lose)
+		_, err := c.startAheadOf(old, late, wordPatience/2)
+		c.wantSealed(old, err)
+	})
+}
+
+func TestARollForwardWaitsForABrokerThatIsPausedForLong(t *testing.T) {
+	eachLoss(t, func(c *claimer, lose func(string)) {
+		old, late := c.listedBrokerSeesALoss(lose)
+		var verdict error
+		if _, err := c.startAheadOf(old, late, time.Minute); err == nil {
+			verdict = errors.New("a node serves a catalog that lacks a commit which a paused broker saw")
+		}
+		knownbug.Shows(c.t, verdict)
+	})
+}
+
+// Time is simulated, so these durations are exact.
+func TestAfterACrashARollForwardWaitsOnlyForSilentBrokersAndOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		_, live := c.listedBrokerSeesALoss(func(string) {})
+		stopped, dead := Witness{Broker: 8}, Witness{Broker: 9}
+		must(0, stopped.enlist(c.ctx, c.member))
+		must(0, stopped.Withdraw(c.ctx, c.member))
+		const delay = wordPatience / 10
+		quick := must(c.startAheadOf(c.catalog, live, delay))
+		if len(must(readSilent(c.ctx, c.catalog))) != 1 {
+			t.Error("the live broker is off the list, or its word would count for the next roll-forward")
+		}
+		must(c.catalog.Commit(c.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(dead.key(listedPrefix), nil)}}))
+		slow := must(c.startAheadOf(c.catalog, live, delay))
+		next := must(c.startAheadOf(c.catalog, live, delay))
+		if slow-quick < wordPatience/2 || slow-quick > wordPatience+delay || slow-next < wordPatience/2 {
+			t.Errorf("a start took %v, then %v with a dead broker, and then %v", quick, slow, next)
+		}
+	})
+}
+
+func TestAStatementThatLandsAfterTheRollForwardSealsOnlyACatalogThatLacksIt(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		eachLoss(t, func(c *claimer, lose func(string)) {
+			if !lost {
+				lose = func(string) {}
+			}
+			old, seen := c.putBackPastALoss(1, lose)
+			started := must(c.startOn(old, c.store))
+			ctx, cancel := context.WithTimeout(c.ctx, 2*time.Minute)
+			defer cancel()
+			time.AfterFunc(15*time.Second, func() { c.leave(seen) })
+			if err := started.Run(ctx); lost {
+				c.wantSealed(old, err)
+			} else if err != nil {
+				c.t.Errorf("on a sound catalog a node got %v", err)
+			}
+		})
+	}
+}
+
+// goOnAndTrim opens a term in a catalog, and has several checkpoints trim all but its newest entry.
+func (c *claimer) goOnAndTrim(member *cluster.Cluster, cat catalog.Catalog) {
+	log := lane.Log{Catalog: cat, Store: c.store}
+	c.era, _ = member.CurrentEra()
+	c.tip = c.band.Opener(must(log.ReadNewest(c.ctx, c.band)), 0, 0)
+	c.committed = c.tip.Position
+	// Only a lane that has a checkpoint gets a trail without events.
+	id := c.band.FirstLane()
+	var lanes [lane.BandLanes]lane.Staged
+	for i := range lanes {
+		lanes[i].Folded = lane.FoldedTo(0, 0)
+	}
+	for range 3 {
+		last := c.tip
+		for _, e := range []*lane.BandEntry{last, c.claim()} {
+			must(cat.Commit(c.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(c.band.Key(e.Position), e.Encode())}}))
+		}
+		band := must(log.ReadBand(c.ctx, c.band))
+		band.Checkpoints[id.InBand()].Position = max(band.Checkpoints[id.InBand()].Position, 1)
+		_, txn, err := log.StageBand(c.ctx, band, &lanes, member.NewName)
+		must(0, err)
+		must(cat.Commit(c.ctx, txn))
+	}
+}
+
+// returnAfterTrim has a broker join a catalog that others have rolled forward and trimmed.
+func (c *claimer) returnAfterTrim(cat catalog.Catalog, seen *witness.Log) error {
+	member := must(c.startOn(cat, c.store)).cfg.Cluster
+	c.goOnAndTrim(member, cat)
+	return c.verifyAsABroker(member, seen)
+}
+
+// verifyAsABroker does what one does as it joins, which must pass, and then what it does in the background.
+func (c *claimer) verifyAsABroker(member *cluster.Cluster, seen *witness.Log) error {
+	must(0, VerifyWitnessed(c.ctx, member, seen))
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	Witness{Log: seen}.KeepVerifying(ctx, member, c.store)
+	_, err := member.Catalog().Read(c.ctx, catalog.Latest, cluster.Keys)
+	return err
+}
+
+func TestAPutBackIsNoticedByABrokerThatReturnsAfterThePositionIsTrimmed(t *testing.T) {
+	eachLoss(t, func(c *claimer, lose func(string)) {
+		old, seen := c.putBackPastALoss(1, lose)
+		if c.returnAfterTrim(old, seen) == nil {
+			c.t.Error("a broker serves a catalog that lacks a commit which it saw")
+		}
+		if _, err := Visit(c.ctx, old, c.store); !errors.Is(err, cluster.ErrMismatch) {
+			c.t.Errorf("a tool got %v", err)
+		}
+	})
+}
+
+func TestATrailThatHasWhatABrokerSawSealsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		old, seen := c.putBackPastALoss(1, func(string) {})
+		must(0, c.returnAfterTrim(old, seen))
+		if left := seen.Unverified(c.era); len(left) != 0 {
+			t.Errorf("%d claims are still unverified", len(left))
+		}
+		if silent := must(readSilent(c.ctx, old)); len(silent) != 1 {
+			t.Errorf("the listed brokers are %v", silent)
+		}
+	})
+}
