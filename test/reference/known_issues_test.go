@@ -140,7 +140,7 @@ func TestPromisesLinkToTheirLimits(t *testing.T) {
 func TestPageOfKnownIssuesEndsTheReadme(t *testing.T) {
 	files := filesOfTests(t)
 	var section Page
-	others := 0
+	others, listed := 0, false
 	for _, kind := range issuesIn(t, "known-issues") {
 		var lines []string
 		for _, issue := range kind.issues {
@@ -153,6 +153,7 @@ func TestPageOfKnownIssuesEndsTheReadme(t *testing.T) {
 			others += len(lines)
 			continue
 		}
+		listed = true
 		section.Paragraph("### %s", kind.heading)
 		section.Paragraph("%s", strings.Join(lines, "\n"))
 	}
@@ -161,9 +162,13 @@ func TestPageOfKnownIssuesEndsTheReadme(t *testing.T) {
 	for _, kind := range issuesIn(t, "limits") {
 		limits += len(kind.issues)
 	}
-	section.Paragraph("### Other issues, and limits")
-	section.Paragraph("Another [%d known issues](docs/reference/known-issues.md#can-stop-or-slow-the-service) can stop or slow the service.\n"+
-		"The promises also have [%d limits](docs/reference/limits.md): losses and wrong answers whose fix would break another promise, or cost users more.", others, limits)
+	opening := "No open bug is known to lose data or to give a wrong answer."
+	if listed {
+		section.Paragraph("### Other issues, and limits")
+		opening = "Another"
+	}
+	section.Paragraph("%s [%d known issues](docs/reference/known-issues.md#can-stop-or-slow-the-service) can stop or slow the service.\n"+
+		"The promises also have [%d limits](docs/reference/limits.md): losses and wrong answers whose fix would break another promise, or cost users more.", opening, others, limits)
 
 	readme, err := os.ReadFile(filepath.Join(harness.Root(t), "README.md"))
 	harness.Must(t, err)
