@@ -42,6 +42,10 @@ For the registry a shorter idle timeout was argued: it would cross requests of l
 
 A handshake for each request of the registry, which was not measured. Most clients cache what they get. A producer that has turned retries off fails the sends that meet the close.
 
+**A wrong guess.** That the close is unseen by all who retry. The calls above took turns, so none had batches in flight. An independent check kept producers busy with one topic while a second, which they also wrote, was made again four times.
+librdkafka with `retries=0` failed 18 of the first topic's 4,476 events. kafka-python without idempotence stored 9 of 2,871 twice and 7 out of order, and in another run 2 out of order.
+So a connection that has had batches without idempotence is now doubted only after nine seconds of silence, before which its client has given up on nothing. The same run then had no failure, copy or change of order.
+
 ## What is left
 
-The clients that do not ask again, and any client if the proxy opens its connection only as it delivers. Kafka 4.4.0 stored a late event and deleted the newer topic, over an old connection and over a new one.
+The clients that do not ask again, a producer without idempotence that gives up within nine seconds, and any client if the proxy opens its connection only as it delivers. Kafka 4.4.0 stored a late event and deleted the newer topic, over an old connection and over a new one.

@@ -70,8 +70,10 @@ func (c *conn) mayFeedOlderTopic(r *request) bool {
 		return false
 	}
 	sent := c.sentAfter
-	if c.unheard.Load() || !c.client.Profile().SurvivesHangUp(batches[0].Records) {
-		// A close would cost this producer events, so only a known cut is worth it.
+	// A client has given up on nothing that comes without a lull.
+	isBusyUnsequenced := c.unsequenced.Load() && !c.groups.followsLull()
+	if isBusyUnsequenced || c.unheard.Load() || !c.client.Profile().SurvivesHangUp(batches[0].Records) {
+		// A close could lose or repeat this producer's events, so only a known cut is worth it.
 		sent = c.cuts.HeldSince(r.arrived)
 	}
 	if sent.IsZero() {

@@ -155,6 +155,26 @@ func TestAProducerThatWouldNotSendAgainKeepsItsConnectionToATopicThatWasMadeAgai
 	expect(t, "the new topic's events", f.eventsOfT(), 2)
 }
 
+// A close would fail its batches for other topics if it has no retries, and could repeat them if it has.
+func TestABusyProducerWithoutIdempotenceIsDoubtedOnlyAfterALull(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	busy, held := f.dialWith("librdkafka", "2.16.1"), f.dialWith("librdkafka", "2.16.1")
+	send := func(c *client) int16 {
+		return produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode
+	}
+	expect(t, "the error before the lull", send(held), 0)
+	expect(t, "the error in the old topic", send(busy), 0)
+	f.remake()
+	expect(t, "reading the topics", f.cfg.Topics.Sync(t.Context()), nil)
+	expect(t, "the error in the new topic", send(busy), 0)
+
+	time.Sleep(habit.ShortestRequestTimeout) // a client gives up no sooner
+	held.send(f.produce(batchOf("x")))
+	held.expectClosed()
+	expect(t, "the new topic's events", f.eventsOfT(), 1)
+}
+
 func retentionOfT(ms string) *kmsg.IncrementalAlterConfigsRequest {
 	return &kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{
 		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t",
