@@ -47,3 +47,18 @@ Producers with `retries=0` had none of 110,000 events out of order, and 2.5 to 6
 Producers that retry without idempotence were reordered in most runs, by up to 265 events of 17,000. So they were on `ed0a052`: 182 and 718 in one run of two.
 The wait of librdkafka's handshake at a leaving broker was put back to see if it helps. It does not: 708 events were out of order in three runs with it, and 699 without, so it stays out.
 The one case that was traced was a healthy broker's refusal of overtaken batches, as lanes went back to a broker that had been undrained. Kafka reorders those retries too.
+
+## kafka-python discards its last replies
+
+An independent check stopped three brokers in turn, six times, under four producers of kafka-python 3.0.12 without idempotence. The broker answered all that it had read, and still they stored events twice.
+That client reads until its socket is empty, and discards what it has read if it meets the end of the stream. Its connections now stay open for a moment after the last reply.
+
+| Pause | Events | Twice | Out of order |
+|---|---|---|---|
+| None | 7,792 | 66 | 6 |
+| None, again | 9,290 | 129 | 47 |
+| 20 ms | 8,951 | 0 | 45 |
+| **200 ms** | 11,266 | 0 | 48 |
+
+Each row is one run on a busy machine. The first made the pause look like a trade of copies for order, which the second does not bear out. The client puts each failed batch at the head of its queue, so it reverses its own retries.
+The longer pause leaves room for a busy client. One that reads nothing for that long still repeats, like any producer without idempotence that misses a reply.
