@@ -306,7 +306,7 @@ class Judge:
         """Reports whether the rule leaves a name undefined for anything that the topic's writers can write."""
         version = self.versions[reader]
         kind = self.paths[reader][path].kind
-        if len(self.decoders(reader, path)) > 1:
+        if len(self.decoders(reader, path)) > 1 or self.json_has_two_names(reader, path):
             return True
         for row in self.rows + self.probes:
             if row.writer is None or row.writer > newest_writer:
@@ -324,6 +324,15 @@ class Judge:
                 direct, _, followed = (pick(value, path) for value in self.proven(reader, row)[:3])
                 if direct != followed or self.changes_shape(reader, path, row.writer):
                     return True
+        return False
+
+    def json_has_two_names(self, reader, path):
+        """Reports whether JSON has had two of an Avro field's names. Any event may have both, and no decoder chooses."""
+        records = [t for v in self.versions[:reader] if v.format in JSON_FORMATS for t in v.root.parts()]
+        for record, f in fields_on(self.versions[reader].root, path):
+            had = {w.name for t in records if t.name == record.name for w in t.fields}
+            if len(had & {f.name, *f.aliases}) > 1:
+                return True
         return False
 
     def changes_shape(self, reader, path, writer):
