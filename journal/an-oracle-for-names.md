@@ -50,14 +50,19 @@ The generator also gave two fields one alias. The registry refuses that, as the 
 | 2426, 1102 | A JSON map and an object had no common column | Each is echoed into the other. A member that does not fit was valid under its own schema, so it takes that name away, and is no stray |
 | 1103, 1211 | JSON has no Fills, so it could not be shown in a union | An echo puts it into the one branch of its JSON type |
 
-**Seeds from 3000.** The first 93 gave four finds.
+**Seeds from 3000.** The first 93 gave four finds, the next 393 one, and 60 with both engines three.
 
 | Seed | Cause | Outcome |
 |---|---|---|
 | 3057 | An id that had been a JSON `number` and was now an `integer` moved to text, as if it were still a `number` | It moves to a long, or is withheld |
 | 3052 | A row of a record branch that the reader has dropped was null in the reader's other record branch | The judge was wrong: it told branches by their Python types, so any record was of that branch |
 | 3084 | Bytes that are no UTF-8 showed unchanged in a union's `string` branch, whose column is binary | The judge was wrong: it allowed that outside a union, and looked for the value in no branch |
-| 3059 | Plain JSON has a member with no inferred column, which only an Avro schema declares | Open: it is null, with an error of its row |
+| 3059 | Plain JSON has a member with no inferred column, which only an Avro schema declares | Open: it is null, with an error of its row. Inferring it late would let one event retype a declared column. Filling the column in the walk would cover only scalars that JSON can spell |
+| 3337 | A Protobuf row kept the zero of a later field, after Avro had taken over | It is null, or has Avro's default |
+| 4047 | An integer beyond a long, under `integer`, took the name of an inferred double away | It is a stray, as it is in a long |
+| 5042 | Two JSON Schemas had one each of an Avro field's name and alias, and the name was withheld | The judge was wrong: no decoder defines it, and any event may have both |
+| 5053 | Two Protobuf records swapped names, which stay away | Open: a struct can get no second column. Binding by the field's number would do, but would part the columns that a topic's messages share |
+| 5001 | As 1021 | Open |
 
 **The five cases that pass.** One was a wrong answer: a Protobuf field that gained `optional` kept its zeros, so the same bytes gave 0 in an old row and null in a new one, and `count` and `avg` differed from a consumer's.
 A copy now leaves that value out (`Fill.Unset`), and the judge no longer allows it. Withholding was the alternative, and would have cost a name for an everyday change.

@@ -83,7 +83,8 @@ func (s *Shredder) noteOutgrown(f *field, value []byte) {
 	wouldRound := f.Kind == column.Double && new(number).scan(value)
 	isGuessed := s.followed == nil && s.plain == nil || f.Adopted
 	hasFraction := s.narrowed[f.Column] && new(number).scan(value)
-	if s.isReshaped || wouldRound && (f.isID() || !isGuessed) || isGuessed && s.guessedIDs[f.Column] || hasFraction || f.allows(value) {
+	isDeclaredNumber := !isGuessed && f.Allows != column.Long
+	if s.isReshaped || wouldRound && (f.isID() || isDeclaredNumber) || isGuessed && s.guessedIDs[f.Column] || hasFraction || f.allows(value) {
 		s.sighted.addOutgrown(f.node.ID)
 	}
 }

@@ -100,6 +100,11 @@ func TestAnIDThatIsDeclaredAnIntegerIsNeverText(t *testing.T) {
 	newNamedTable(t, number).fold("\x01"+`{"id":2}`).register(integer).fold("\x02"+large).backfill().want("id", "long: 2 1.152921504606847e+18")
 }
 
+func TestAnIntegerBeyondALongIsAStrayThoughItsColumnWasADouble(t *testing.T) {
+	newNamedTable(t).fold(`{"n":7}`).register(jsonField("n", `{"type":"integer"}`)).fold("\x01"+`{"n":1180591620717411303425}`).
+		backfill().want("n", "double: 7 null!")
+}
+
 func TestAStoredFillLeavesOutTheZerosOfAFieldThatGainedPresence(t *testing.T) {
 	x := newNamedTable(t, protobufVersion("int32 n = 1; string s = 2;"), protobufVersion("optional int32 n = 1; optional string s = 2;"))
 	made := must(json.Marshal(x.layout))

@@ -41,6 +41,15 @@ func TestAFieldsNameReturnsWhateverTypesItHasHad(t *testing.T) {
 			knownbug.Shows(t, verdict)
 		})
 	}
+	t.Run("two records that swap names", func(t *testing.T) {
+		const messages = "message A { int32 a = 1; } message B { int32 b = 1; }"
+		x := newNamedTable(t, protobufVersion(messages+"A n = 1; B m = 2;"), protobufVersion(messages+"A m = 1; B n = 2;"))
+		var verdict error
+		if x.fold("\x01\x00").backfill().namedColumn("n") == 0 {
+			verdict = errors.New("no column has the name after the backfill")
+		}
+		knownbug.Shows(t, verdict)
+	})
 }
 
 func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
