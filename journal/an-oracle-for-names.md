@@ -61,6 +61,7 @@ The generator also gave two fields one alias. The registry refuses that, as the 
 | 3337 | A Protobuf row kept the zero of a later field, after Avro had taken over | It is null, or has Avro's default |
 | 4047 | An integer beyond a long, under `integer`, took the name of an inferred double away | It is a stray, as it is in a long |
 | 5042 | Two JSON Schemas had one each of an Avro field's name and alias, and the name was withheld | The judge was wrong: no decoder defines it, and any event may have both |
+| 4277 | A `uint64` was renamed across a JSON version, and the newest JSON Schema's long cannot hold it | The judge was wrong: it lacked the reading of 2300 where it asks whether a name may be withheld |
 | 5053 | Two Protobuf records swapped names, which stay away | Open: a struct can get no second column. Binding by the field's number would do, but would part the columns that a topic's messages share |
 | 5001 | As 1021 | Open |
 

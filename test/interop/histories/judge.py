@@ -249,15 +249,18 @@ class Judge:
                     for i in range(row.writer + 1, reader + 1):
                         value = self.carry(value, i - 1, i, zeros and (all_defaults or i == reader), all_defaults or i == reader)
                     self.readings[key].append(value)
-            # The last version of the row's own format reads it as a decoder does, and the reader's format takes over from that.
-            last = max((i for i in range(row.writer, reader) if self.versions[i].format == self.versions[row.writer].format), default=row.writer)
-            if self.versions[last].format != self.versions[reader].format:
-                self.readings[key].append(self.carry(self.carry(row.own, row.writer, last, False), last, reader, False))
+            if self.versions[row.writer].format != self.versions[reader].format:
+                self.readings[key].append(self.handed_over(reader, row))
             # A row of another format may be matched by name with any version of the reader's own.
             for i, version in enumerate(self.versions[:reader]):
                 if version.format == self.versions[reader].format != self.versions[row.writer].format:
                     self.readings[key].append(self.carry(self.carry(row.own, row.writer, i, False, False), i, reader))
         return self.readings[key]
+
+    def handed_over(self, reader, row):
+        """Lets the last version of a row's own format read it as a decoder does, and the reader's format take over from that."""
+        last = max((i for i in range(row.writer, reader) if self.versions[i].format == self.versions[row.writer].format), default=row.writer)
+        return self.carry(self.carry(row.own, row.writer, last, False), last, reader, False)
 
     def carry(self, value, source, target, zeros=True, defaults=True, numbers=True):
         """Gives a value of one version the names of another. Without numbers, a Protobuf field that has another type and name is another field."""
@@ -323,6 +326,9 @@ class Judge:
             elif version.format != self.versions[row.writer].format:
                 direct, _, followed = (pick(value, path) for value in self.proven(reader, row)[:3])
                 if direct != followed or self.changes_shape(reader, path, row.writer):
+                    return True
+                handed = elements(pick(self.handed_over(reader, row), path), path)
+                if not self.is_json(row) and not all(fits(v, kind) for v in handed):
                     return True
         return False
 
