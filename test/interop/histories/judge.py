@@ -399,6 +399,9 @@ class Judge:
             results = self.decoded(reader, path, row)
             if any(want is not UNDEFINED and matches(shown, want, path, decodes_to) for want in results):
                 return True
+            # Allowed: an id in text keeps the digits that the reader's promotion would round.
+            if takes_text and is_text_id and matches(shown, pick(self.own(reader, row), path), path, is_text_of):
+                return True
             # Allowed: a symbol, where the reader has dropped its number.
             has_unknown_symbol = kind == "enum" and any(str(v).isdigit() for v in scalars(results))
             if has_unknown_symbol and matches(shown, results[0], path, lambda got, want: same(got, want) or want.isdigit()):
