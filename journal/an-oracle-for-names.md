@@ -62,6 +62,8 @@ The generator also gave two fields one alias. The registry refuses that, as the 
 | 4047 | An integer beyond a long, under `integer`, took the name of an inferred double away | It is a stray, as it is in a long |
 | 5042 | Two JSON Schemas had one each of an Avro field's name and alias, and the name was withheld | The judge was wrong: no decoder defines it, and any event may have both |
 | 4277 | A `uint64` was renamed across a JSON version, and the newest JSON Schema's long cannot hold it | The judge was wrong: it lacked the reading of 2300 where it asks whether a name may be withheld |
+| 4317 | A record that enters a union shares its struct, and its old members kept their names, though they are null in the union's rows | They count as renamed. The judge sees that only once the field is removed |
+| 4371 | An inferred id in text had the digits that Avro's promotion to a double rounds | The judge was wrong: it allows that text, but compared it with the rounded number |
 | 5053 | Two Protobuf records swapped names, which stay away | Open: a struct can get no second column. Binding by the field's number would do, but would part the columns that a topic's messages share |
 | 5001 | As 1021 | Open |
 

@@ -386,6 +386,9 @@ func (r *relater) resolve(g *group, versions []*version) {
 	if isLongGone {
 		return
 	}
+	if branch := branchEntered(readers, versions); branch != nil {
+		g.renamedTo = branch.name + "." + g.name
+	}
 	for _, writer := range versions {
 		got, reader := r.readAmong(readers, writer, key)
 		if reader == nil {

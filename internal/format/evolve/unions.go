@@ -171,6 +171,23 @@ func (r *relater) wrapInto(to *column.Node, s, newest donor) (versions []donor) 
 	return append(versions, s)
 }
 
+// branchEntered returns the branch of a union that the record of a name's readers has become, or nil.
+// The two share a struct, but the union's rows have the member only in that branch.
+func branchEntered(readers []*member, versions []*version) (branch *member) {
+	for _, f := range readers {
+		// Another type of event may still have the bare record.
+		isSuccessor := func(v *version) bool {
+			return v.isUnion && v.isNative && v.rank > f.rank && (v.family == f.family || v.language != f.in.language)
+		}
+		wrapped := slices.IndexFunc(versions, func(v *version) bool { return v.isUnion && !v.isNative && v.plan == f.plan })
+		if f.in.isUnion || wrapped < 0 || !slices.ContainsFunc(versions, isSuccessor) {
+			return nil
+		}
+		branch = versions[wrapped].members[0]
+	}
+	return branch
+}
+
 func (r *relater) noteUnbranched(union *column.Node) {
 	r.lacking = append(r.lacking, union.ID)
 	r.unbranched[shred.MemberOf(union)] = true

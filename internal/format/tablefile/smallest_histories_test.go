@@ -105,6 +105,12 @@ func TestAnIntegerBeyondALongIsAStrayThoughItsColumnWasADouble(t *testing.T) {
 		backfill().want("n", "double: 7 null!")
 }
 
+func TestAMemberOfARecordThatEntersAUnionHasItsNameOnlyInTheBranch(t *testing.T) {
+	const record = `{"type":"record","name":"P","fields":[{"name":"lat","type":"int"}]}`
+	newNamedTable(t, avroField("at", record)).fold("\x01\x02").register(avroField("at", `[`+record+`,"string"]`)).fold("\x02\x00\x04").
+		backfill().want("at.P.lat", "int: 1 2").want("at.lat", "away").wantReason("at.lat", "renamed at.P.lat")
+}
+
 func TestAStoredFillLeavesOutTheZerosOfAFieldThatGainedPresence(t *testing.T) {
 	x := newNamedTable(t, protobufVersion("int32 n = 1; string s = 2;"), protobufVersion("optional int32 n = 1; optional string s = 2;"))
 	made := must(json.Marshal(x.layout))
