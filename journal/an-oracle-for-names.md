@@ -50,7 +50,7 @@ The generator also gave two fields one alias. The registry refuses that, as the 
 | 2426, 1102 | A JSON map and an object had no common column | Each is echoed into the other. A member that does not fit was valid under its own schema, so it takes that name away, and is no stray |
 | 1103, 1211 | JSON has no Fills, so it could not be shown in a union | An echo puts it into the one branch of its JSON type |
 
-**Seeds from 3000.** The first 93 gave four finds, the next 393 one, and 60 with both engines three.
+**Seeds from 3000.** With fixes in between, the first 93 gave four finds, the next 393 one, 500 more four, and 60 with both engines three. After all of these, 180 gave none.
 
 | Seed | Cause | Outcome |
 |---|---|---|
