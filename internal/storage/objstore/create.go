@@ -49,7 +49,7 @@ func CheckCreate(ctx context.Context, s Store) error {
 		if err := s.Put(ctx, name, probeBody[:]); err != nil {
 			return err
 		}
-		err := Create(ctx, s, name, probeBody[:])
+		err := Create(ctx, s, name, probeBody[:1])
 		if errors.Is(err, ErrExists) {
 			return nil
 		} else if err != nil {

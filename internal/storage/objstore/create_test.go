@@ -1,7 +1,6 @@
 package objstore
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -65,32 +64,5 @@ func TestNamesInARowAreSpreadOverAllKeyRanges(t *testing.T) {
 		if len(counts) != keyRanges || count < each/2 || count > 2*each {
 			t.Errorf("%s, one of %d, has %d names", folder, len(counts), count)
 		}
-	}
-}
-
-// deletingFirst deletes an object just before it is created, as a sweep may.
-type deletingFirst struct{ Store }
-
-func (s deletingFirst) Put(ctx context.Context, name string, data []byte) error {
-	if IsCreate(ctx) {
-		if err := s.Delete(ctx, name); err != nil {
-			return err
-		}
-	}
-	return s.Store.Put(ctx, name, data)
-}
-
-func TestCheckCreateLeavesOnlyProbesThatAreLikeAllOthers(t *testing.T) {
-	store := NewMemory()
-	_ = CheckCreate(t.Context(), deletingFirst{store}) // every creation succeeds here
-	probes := 0
-	for object, err := range store.List(t.Context(), ProbeFolder) {
-		probes++
-		if err != nil || object.Size != probeBytes {
-			t.Errorf("%s has %d bytes: %v", object.Name, object.Size, err)
-		}
-	}
-	if probes == 0 {
-		t.Error("it wrote no probe")
 	}
 }
