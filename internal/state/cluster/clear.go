@@ -111,7 +111,7 @@ func (c *Cluster) weighEvidence(ctx context.Context) (evidence, doubt, error) {
 
 	err = c.follow(e.identity)
 	if err == nil && string(e.seal.Value) == SealLost {
-		err = errLost
+		err = c.whyLost()
 	}
 	if err != nil {
 		c.stop(err)

@@ -158,8 +158,8 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 
 	if keys.lost {
 		c.void.Store(true)
-		c.stop(errLost)
-		return errLost
+		c.stop(c.whyLost())
+		return c.whyLost()
 	}
 
 	answered := q.question != 0 && keys.answer > q.question

@@ -64,5 +64,5 @@ func (c *Cluster) whyVoid() error {
 	if c.restarted.Load() {
 		return ErrRestarted
 	}
-	return errLost
+	return c.whyLost()
 }

@@ -126,10 +126,19 @@ func (c *Cluster) condemn(ctx context.Context, now, known catalog.Revision) erro
 
 // Abandon stops this node and seals the catalog, given any proof that it has lost writes. It returns an error that wraps proof.
 func (c *Cluster) Abandon(ctx context.Context, proof error) error {
+	c.proof.CompareAndSwap(nil, &proof)
 	c.void.Store(true)
 	err := errors.Join(proof, c.seal(ctx))
 	c.stop(err)
 	return err
+}
+
+// whyLost includes this node's proof, if it has one, since any of its parts may be the first to fail.
+func (c *Cluster) whyLost() error {
+	if proof := c.proof.Load(); proof != nil {
+		return fmt.Errorf("%w: %w", errLost, *proof)
+	}
+	return errLost
 }
 
 // seal marks the catalog as having lost writes, if it is the one that c joined.
