@@ -45,7 +45,7 @@ func CheckCreate(ctx context.Context, s Store) error {
 	// Probes may be deleted at any time, so one replacement proves nothing.
 	const tries = 3
 	for range tries {
-		name := probeName()
+		name := trialName()
 		if err := s.Put(ctx, name, probeBody[:]); err != nil {
 			return err
 		}

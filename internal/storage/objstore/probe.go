@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// ProbeFolder holds the objects that health probes write. They are all the same
-	// zeros, so they may be overwritten or deleted at any time.
+	// ProbeFolder holds the objects that health probes write. They may be deleted at any time.
+	// Those with shared names are all the same zeros, so they may be overwritten too.
 	ProbeFolder = "probes/"
 	// probeNames spreads probes over the store, so that no part of it gets them all,
 	// and no bad part speaks for the node that asks.
@@ -28,7 +28,10 @@ func asProbe(ctx context.Context) context.Context {
 
 func probeName() string { return fmt.Sprintf("%s%02d", ProbeFolder, rand.N(probeNames)) }
 
-var probePattern = regexp.MustCompile(`^` + ProbeFolder + `\d\d$`)
+// trialName is for a probe that may be left with other bytes than probeBody, so nobody else may write it.
+func trialName() string { return fmt.Sprintf("%strial-%016x", ProbeFolder, rand.Uint64()) }
+
+var probePattern = regexp.MustCompile(`^` + ProbeFolder + `(\d\d|trial-[0-9a-f]{16})$`)
 
 // IsProbe reports whether an object's name is one that probes write.
 func IsProbe(name string) bool { return probePattern.MatchString(name) }
