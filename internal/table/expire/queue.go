@@ -51,7 +51,7 @@ func NewQueue(deleter Deleter) *Queue {
 	return &Queue{deleter: deleter, lines: map[topic.ID]*line{}}
 }
 
-// DeleteRecords is like the Deleter's, but for ErrOnlyCompacted. After an error the starts may still be raised.
+// DeleteRecords is like the Deleter's, but for ErrOnlyCompacted and topic.ErrProtected. After an error the starts may still be raised.
 func (q *Queue) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32]record.Offset) error {
 	l, g := q.join(id, limit.ClientOf(ctx).User, starts)
 	select {
@@ -133,13 +133,26 @@ func (q *Queue) write(ctx context.Context, id topic.ID, l *line, g *group) error
 	}
 	q.mu.Unlock()
 
-	allowed, err := q.deleter.expireIf(ctx, id, g.starts, func(now topic.Config) bool { return now.Expires() || !now.Compacts() })
+	// The commit compares the settings that were judged, so none lands after a topic has been protected.
+	var refusal error
+	allowed, err := q.deleter.expireIf(ctx, id, g.starts, func(now topic.Config) bool {
+		refusal = checkDeletable(now)
+		return refusal == nil
+	})
 	if err != nil {
 		return err
 	}
 	if !allowed {
-		return ErrOnlyCompacted
+		return refusal
 	}
 	close(g.written)
 	return nil
+}
+
+// checkDeletable says why a client may not delete the records of a topic with these settings, if it may not.
+func checkDeletable(config topic.Config) error {
+	if config.Compacts() && !config.Expires() {
+		return ErrOnlyCompacted
+	}
+	return config.CheckUnprotected("deleting its records")
 }
