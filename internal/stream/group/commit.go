@@ -167,7 +167,7 @@ func (p *pendingCommit) outcome(c *Coordinator, err error) Outcome {
 		c.publish(p.Group, p.stored, p.errs)
 	}
 	return Outcome{Each: p.errs, Receipt: Receipt{
-		Seek: p.seek, group: p.Group, copies: p.call.copies, advanced: p.advanced, outside: p.fromOutside(), deadline: p.deadline(),
+		Seek: p.seek, Rewinds: p.rewinds, group: p.Group, copies: p.call.copies, advanced: p.advanced, outside: p.fromOutside(), deadline: p.deadline(),
 	}}
 }
 
@@ -208,6 +208,7 @@ type applied struct {
 	stored   []Offset // what the group now has, for each of the commit's offsets
 	errs     []error  // likewise
 	seek     bool
+	rewinds  bool      // see Receipt
 	advanced Partition // one whose offset went forward, if any did
 }
 
@@ -240,7 +241,7 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 	})
 	stored := slices.Clone(commit.Offsets)
 	errs := make([]error, len(commit.Offsets))
-	var seek bool
+	var seek, rewinds bool
 	var advanced Partition
 	for i, o := range commit.Offsets {
 		p, ok := o.resolve(g.topics)
@@ -282,13 +283,14 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 		}
 		if commit.fromOutside() {
 			g.noteOutsidersMove(p, m, commit.Connection)
+			rewinds = rewinds || m == back
 			continue
 		}
 		g.noteAuthor(commit.MemberID, p, o, consumed)
 		seek = g.noteSeek(now, commit, p, m)
 		g.noteMembersMove(p, m, seek)
 	}
-	return applied{stored: stored, errs: errs, seek: seek, advanced: advanced}
+	return applied{stored: stored, errs: errs, seek: seek, rewinds: rewinds, advanced: advanced}
 }
 
 func (g *group) makeRoomForOffsets(commit *Commit) error {

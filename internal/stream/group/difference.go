@@ -41,7 +41,7 @@ func (g *group) applyDifference(now time.Time, commit *Commit, previous *pending
 		return applied{}, err
 	}
 
-	whole := applied{stored: slices.Clone(previous.stored), errs: make([]error, len(commit.Offsets)), advanced: part.advanced}
+	whole := applied{stored: slices.Clone(previous.stored), errs: make([]error, len(commit.Offsets)), rewinds: part.rewinds, advanced: part.advanced}
 	for i, place := range places {
 		whole.stored[place] = part.stored[i]
 		whole.errs[place] = part.errs[i]
