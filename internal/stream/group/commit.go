@@ -38,6 +38,8 @@ type Commit struct {
 	Positioning bool
 	// InLoop says that it has sent this commit as soon as it had the answer to its last.
 	InLoop bool
+
+	planned *Move // that it carries out, if any
 }
 
 func (commit *Commit) fromOutside() bool { return commit.Generation < 0 }
@@ -184,6 +186,9 @@ func (g *group) admitCommit(now time.Time, commit *Commit) error {
 	}
 	if err := g.checkAge(commit); err != nil {
 		return err
+	}
+	if commit.planned != nil {
+		return g.admitMove(commit.planned)
 	}
 	if g.continuesSeeks(commit) {
 		return nil
