@@ -52,7 +52,7 @@ func (h *handler) getFreed(s *schema.Set, r *http.Request) (any, error) {
 	}
 	rights := gate.CallerOf(r).Rights
 	mayUse := func(holder schema.Holder) bool {
-		return h.Schemas.StillHolds(holder) && mayRead(rights, holder.Subject)
+		return h.Schemas.StillHolds(holder) && MayRead(rights, holder.Subject)
 	}
 	if freed == nil || !rights.Super() && !slices.ContainsFunc(freed.Holders, mayUse) {
 		return nil, fmt.Errorf("%w: %s", schema.ErrNoSchema, r.PathValue("id")+r.PathValue("guid"))
