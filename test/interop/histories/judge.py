@@ -386,7 +386,7 @@ class Judge:
         if row.writer is None:
             return shown is None
         # Allowed: see above.
-        is_text_id = path[-1].endswith("_id") and (self.versions[0].format == PLAIN or self.would_round(reader, path))
+        is_text_id = [step for step in path if step not in (LIST, MAP)][-1].endswith("_id") and (self.versions[0].format == PLAIN or self.would_round(reader, path))
         takes_text = column_kind == "string" and (kind in ("string", "enum") or is_text_id)
         if self.is_decodable(reader, row):
 
