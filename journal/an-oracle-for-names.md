@@ -57,13 +57,14 @@ The generator also gave two fields one alias. The registry refuses that, as the 
 | 3057 | An id that had been a JSON `number` and was now an `integer` moved to text, as if it were still a `number` | It moves to a long, or is withheld |
 | 3052 | A row of a record branch that the reader has dropped was null in the reader's other record branch | The judge was wrong: it told branches by their Python types, so any record was of that branch |
 | 3084 | Bytes that are no UTF-8 showed unchanged in a union's `string` branch, whose column is binary | The judge was wrong: it allowed that outside a union, and looked for the value in no branch |
-| 3059 | Plain JSON has a member with no inferred column, which only an Avro schema declares | Open: it is null, with an error of its row. Inferring it late would let one event retype a declared column. Filling the column in the walk would cover only scalars that JSON can spell |
+| 3059 | Plain JSON has a member with no inferred column, which only an Avro schema declares | It was null, with an error of its row. The first such value now withholds the name, until a JSON Schema declares it. Inferring it late would let one event retype a declared column. Filling the column in the walk would cover only scalars that JSON can spell |
 | 3337 | A Protobuf row kept the zero of a later field, after Avro had taken over | It is null, or has Avro's default |
 | 4047 | An integer beyond a long, under `integer`, took the name of an inferred double away | It is a stray, as it is in a long |
 | 5042 | Two JSON Schemas had one each of an Avro field's name and alias, and the name was withheld | The judge was wrong: no decoder defines it, and any event may have both |
 | 4277 | A `uint64` was renamed across a JSON version, and the newest JSON Schema's long cannot hold it | The judge was wrong: it lacked the reading of 2300 where it asks whether a name may be withheld |
 | 4317 | A record that enters a union shares its struct, and its old members kept their names, though they are null in the union's rows | They count as renamed. The judge sees that only once the field is removed |
 | 4371 | An inferred id in text had the digits that Avro's promotion to a double rounds | The judge was wrong: it allows that text, but compared it with the rounded number |
+| 6227, 6259 | An inferred list of ids moved to text | The judge was wrong: it allows that for an id, but took the element for the name |
 | 5053 | Two Protobuf records swapped names, which stay away | Open: a struct can get no second column. Binding by the field's number would do, but would part the columns that a topic's messages share |
 | 5001 | As 1021 | Open |
 

@@ -128,8 +128,13 @@ func (r *relater) claim(g *group) shred.Claim {
 	case g.renamedTo != "" || isSpare:
 	case len(g.doubtful) > 0:
 		next.Doubt = shred.DoubtField
+	case r.isUnbound(g):
+		next.Doubt = shred.DoubtJSON
 	default:
 		next.Column = r.holderFor(g, before.Column)
+	}
+	if before.Doubt == shred.DoubtJSON && next.Column != 0 { // those rows still have the member among their leftovers
+		r.retold = append(r.retold, next.Column)
 	}
 
 	switch {
@@ -145,6 +150,12 @@ func (r *relater) claim(g *group) shred.Claim {
 		next.Was, next.Since = before.Column, r.layout.Version
 	}
 	return next
+}
+
+// isUnbound reports whether some JSON has g's name as a member, and no plan for JSON reads that.
+func (r *relater) isUnbound(g *group) bool {
+	wasSeen := slices.ContainsFunc(g.columns, func(id int) bool { return slices.Contains(r.layout.Unbound, id) })
+	return wasSeen && !slices.ContainsFunc(g.natives, func(m *member) bool { return m.in.language == shred.JSON })
 }
 
 // parts returns the columns that have any of g's values.

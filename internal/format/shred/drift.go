@@ -65,13 +65,13 @@ func unnamedColumns(l Layout, members *JSONMembers) map[int]bool {
 func (f *field) noteForeign(reason string, counts func(*column.Node) bool) {
 	for _, n := range f.others {
 		if counts(n) {
-			f.addForeign(n.Name, reason)
+			f.addUnbound(n, reason)
 		}
 	}
 	for _, child := range f.children {
 		for _, echo := range child.echoes { // it may be a renamed field's, which only the former name fills
 			if !SameInSQL(echo.node.Name, child.Name) && counts(echo.node) {
-				f.addForeign(echo.node.Name, reason)
+				f.addUnbound(echo.node, reason)
 			}
 		}
 		child.noteForeign(reason, counts)

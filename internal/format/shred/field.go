@@ -29,6 +29,7 @@ type field struct {
 	byName      map[string]*field
 	respelled   map[string]*field // the borrowed members, by their names in one case: see namesakes.go
 	foreign     map[string]string // likewise, why a member's column stays null: see noteForeign
+	unbound     map[string]int    // the ids of those columns
 	echoes      []*field          // the other columns of this member: see echo.go
 	defaults    []*jsonDefault    // for its absent members: see json_defaults.go
 	echoed      bool              // one of them holds the whole of its latest value

@@ -87,6 +87,9 @@ type Layout struct {
 	// Drifted are the columns whose names have moved on, because of a value that they cannot hold: see outgrow.go.
 	Drifted []int `json:"drifted,omitempty"`
 
+	// Unbound are the columns whose names some JSON has had as a member, though no plan for JSON fills them: see namesakes.go.
+	Unbound []int `json:"unbound,omitempty"`
+
 	// isWidened is set only on a Shredder's copy, whose plans have borrowed all that they can.
 	isWidened bool
 }

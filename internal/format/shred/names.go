@@ -46,6 +46,7 @@ const (
 	DoubtField        // some rows have a member that may be the field, or may not
 	DoubtType         // it is no text, and only text holds all that it has been
 	DoubtBranch       // it is a union, with no branch for a type that it has had
+	DoubtJSON         // some JSON has it, and only another format declares it
 )
 
 // IsWithheld reports whether c's name is away whatever the table's rows are.
@@ -88,6 +89,7 @@ const (
 	reasonField    = "the schemas do not tell which field of older rows it is"
 	reasonType     = "its type does not hold all the values that it has had, and text does"
 	reasonBranch   = "its union has no branch for a type that it has had"
+	reasonJSON     = "some JSON values have it, and no JSON Schema of the topic declares it"
 	reasonTwin     = "engines cannot tell it from another field's name, so its column has its id after it"
 )
 
@@ -306,6 +308,8 @@ func (c Claim) reason(path string) string {
 		return reasonType
 	case c.Doubt == DoubtBranch:
 		return reasonBranch
+	case c.Doubt == DoubtJSON:
+		return reasonJSON
 	}
 	return reasonField
 }

@@ -1,9 +1,14 @@
 package shred
 
-import "github.com/tarnhq/tarn/internal/format/column"
+import (
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
 
 // A query finds a column by the name that engines are shown, in any case. So a JSON member that has no
 // column can still seem to have one. It then fills that column, or else its row has an error.
+// If only another format declares it, no decoder defines the name for that row, so the column becomes Unbound and loses the name.
 
 // namesakeIn returns the field of object f that a member with no field of its own is to fill, or nil.
 // That is one which only other versions declare, in another case, unless the object has had it too.
@@ -17,6 +22,9 @@ func (s *Shredder) namesakeIn(f *field, name []byte, instance uint64) *field {
 	}
 	if reason := f.foreign[folded]; reason != "" {
 		s.noteLack(dotted(f.path, string(name)), reason)
+	}
+	if id := f.unbound[folded]; id != 0 && !s.unbound[id] {
+		s.sighted.addUnbound(id)
 	}
 	return nil
 }
@@ -62,6 +70,20 @@ func (f *field) noteNamesakes(madeUp map[int]string) {
 		if name := madeUp[n.ID]; name != "" {
 			f.addForeign(name, "the column of this name has an earlier type of another field")
 		}
+	}
+}
+
+func (f *field) addUnbound(n *column.Node, reason string) {
+	f.addForeign(n.Name, reason)
+	if f.unbound == nil {
+		f.unbound = map[string]int{}
+	}
+	f.unbound[column.FoldCase(n.Name)] = n.ID
+}
+
+func (v *Survey) addUnbound(id int) {
+	if v != nil && !slices.Contains(v.unbound, id) {
+		v.unbound = append(v.unbound, id)
 	}
 }
 

@@ -110,7 +110,7 @@ func (f *field) isID() bool {
 }
 
 // HasOutgrown reports whether some value needs its field's name on another column.
-func (v *Survey) HasOutgrown() bool { return len(v.outgrown) > 0 }
+func (v *Survey) HasOutgrown() bool { return len(v.outgrown)+len(v.unbound) > 0 }
 
 func (v *Survey) addOutgrown(id int) {
 	if v == nil {
@@ -130,6 +130,10 @@ func (l Layout) Outgrow(v *Survey) Layout {
 			l.Drifted = append(slices.Clip(l.Drifted), id)
 			l.Related = relateAgain
 		}
+	}
+	if unbound := SortedSet(slices.Concat(l.Unbound, v.unbound)); len(unbound) > len(l.Unbound) {
+		l.Unbound = unbound
+		l.Related = relateAgain
 	}
 	return l
 }

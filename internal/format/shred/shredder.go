@@ -68,6 +68,7 @@ type Shredder struct {
 	messageName string                   // of the Protobuf plan that is being followed
 	unnamed     map[int]bool             // see unnamedColumns
 	guessedIDs  map[int]bool             // see outgrow.go
+	unbound     map[int]bool             // the layout's
 	narrowed    map[int]bool             // likewise
 	madeUp      map[int]string           // see madeUpNames
 	instance    uint64                   // counts the structs walked
@@ -207,6 +208,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	s.borrower = newBorrower(layout)
 	s.declines = layout.isWidened && layout.Extra
 	s.canInfer = layout.CanInfer()
+	s.unbound = SetOf(layout.Unbound)
 	if s.plain == nil && (layout.Inferred != nil || s.canInfer) {
 		var err error
 		if s.inferred, err = s.compileJSON(cmp.Or(layout.Inferred, &Field{Kind: column.Struct}), nil); err != nil {

@@ -53,6 +53,7 @@ type Survey struct {
 	sampleBytes int
 
 	outgrown map[int]bool // by the id of a column: see outgrow.go
+	unbound  []int        // see namesakes.go
 
 	Root      Sighting
 	Rows      int // that were shredded, with or without leftovers
@@ -62,7 +63,7 @@ type Survey struct {
 
 // Empty reports whether no member was left over, no schema sighted, and no column outgrown.
 func (v *Survey) Empty() bool {
-	return len(v.Root.Members) == 0 && len(v.schemas)+len(v.keySchemas) == 0 && len(v.outgrown) == 0
+	return len(v.Root.Members) == 0 && len(v.schemas)+len(v.keySchemas) == 0 && !v.HasOutgrown()
 }
 
 // A Sighting sums up the values that were seen at one path.

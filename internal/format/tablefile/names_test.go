@@ -254,8 +254,8 @@ func TestATopicThatMovesFromJSONToASchemaKeepsOneColumn(t *testing.T) {
 		backfill().want("id", "string: 17 A-18 19")
 }
 
-func TestAPlainMemberThatOnlyASchemaOfAnotherLanguageHasIsAnError(t *testing.T) {
-	newNamedTable(t).fold(`{"qty":2}`).register(avroField("tip", `"int"`)).fold("\x01\x06", `{"qty":3,"tip":4}`).want("tip", "int: null 3 null!")
+func TestAPlainMemberThatOnlyASchemaOfAnotherLanguageHasTakesItsNameAway(t *testing.T) {
+	newNamedTable(t).fold(`{"qty":2}`).register(avroField("tip", `"int"`)).fold("\x01\x06", `{"qty":3,"tip":4}`).want("tip", "away").want("tip_int", "int: null 3 null!")
 }
 
 func TestAnAvroDefaultHasItsNameOnlyOnceOlderRowsHaveIt(t *testing.T) {

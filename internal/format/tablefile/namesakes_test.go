@@ -9,7 +9,7 @@ func TestAJSONFieldWhoseNameChangesInCaseKeepsItsColumn(t *testing.T) {
 		backfill().want("userId", "long: 1 2 3 4 5")
 	newNamedTable(t).fold(`{"userId":1}`).register(jsonField("userID", integer)).fold(`{"userID":2}`).backfill().want("userId", "long: 1 2")
 	newNamedTable(t, avroField("AMOUNT", `"long"`)).fold("\x01\x02").
-		register(jsonField("amount", integer)).fold("\x02"+`{"amount":2}`).backfill().want("AMOUNT", "long: 1 null!")
+		register(jsonField("amount", integer)).fold("\x02"+`{"amount":2}`).backfill().want("AMOUNT", "away")
 }
 
 func TestAMemberThatAMadeUpNameHidesGivesItsRowAnError(t *testing.T) {

@@ -77,9 +77,9 @@ func TestAProtobufRenameReachesRowsOfAvro(t *testing.T) {
 	x.want("cost", "int: 1").want("fee", "away")
 }
 
-func TestJSONThatUsesTheNewNameOfARenamedFieldHasAnError(t *testing.T) {
+func TestJSONThatUsesTheNewNameOfARenamedFieldTakesThatAway(t *testing.T) {
 	newNamedTable(t).fold(`{"price":10.5}`).register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).
-		fold(`{"amount":3.5}`, `{"price":1.5,"amount":9.5}`).backfill().want("amount", "double: 10.5 null! 1.5!")
+		fold(`{"amount":3.5}`, `{"price":1.5,"amount":9.5}`).backfill().want("amount", "away")
 }
 
 func TestAJSONNameThatAnAliasGaveUpCanPassToAnotherField(t *testing.T) {

@@ -54,10 +54,10 @@ func TestAnInferredColumnIsFilledAfterARepairThoughInferenceHasEnded(t *testing.
 	}
 }
 
-func TestAJSONMemberThatOnlyAvroDeclaresGivesItsRowAnError(t *testing.T) {
+func TestAJSONMemberThatOnlyAvroDeclaresTakesItsNameAway(t *testing.T) {
 	for _, value := range []string{"\x01" + `{"a":1,"tip":5}`, `{"a":1,"tip":5}`} {
 		newNamedTable(t, jsonField("a", `{"type":"integer"}`)).fold(value).register(avroField("tip", `"long"`)).
-			fold("\x02\x0c", value).want("tip", "away").backfill().want("tip", "long: null! 6 null!")
+			fold("\x02\x0c", value).want("tip", "away").backfill().want("tip", "away").want("tip_long", "long: null! 6 null!")
 	}
 }
 

@@ -66,11 +66,14 @@ func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
 		backfill().want("n", "away").want("n_string", "string: 1.5 3 1152921504606846977")
 }
 
-func TestAJSONMemberThatOnlyAnotherFormatDeclaresFillsItsColumn(t *testing.T) {
-	x := newNamedTable(t).fold(`{"qty":2}`).register(avroField("tip", `"long"`)).fold(`{"qty":3,"tip":4}`).backfill()
-	var verdict error
-	if got := spellColumn(readRows(t, x.files[1].data)[0], x.namedColumn("tip")); got != "4" {
-		verdict = errors.New("its tip is " + got)
+func TestAJSONMemberThatOnlyAnotherFormatDeclaresIsNeverNullUnderItsName(t *testing.T) {
+	tip := avroField("tip", `"long"`)
+	for _, x := range []*namedTable{newNamedTable(t), newNamedTable(t, jsonField("qty", `{"type":"integer"}`))} {
+		x.fold(`{"qty":2}`).register(tip).backfill().fold(`{"qty":3,"tip":null}`).want("tip", "long: null null").
+			fold(`{"qty":3,"tip":4}`).want("tip", "away").backfill().want("tip", "away").wantReason("tip", "no JSON Schema").
+			register(jsonField("tip", `{"type":"integer"}`)).want("tip", "away").backfill().want("tip", "long: null null 4")
 	}
-	knownbug.Shows(t, verdict)
+	// The rows came before the schema.
+	newNamedTable(t).fold(`{"qty":2,"tip":[]}`).register(avroField("tip", `{"type":"array","items":"long"}`)).
+		want("tip", "away").backfill().want("tip", "away")
 }

@@ -209,7 +209,7 @@ func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 		if err != nil || grown.Version == layout.Version {
 			return rewriter, err
 		}
-		if !grown.KnowsMoreSchemas(layout) && len(grown.Drifted) == len(layout.Drifted) {
+		if !grown.KnowsMoreSchemas(layout) && len(grown.Drifted)+len(grown.Unbound) == len(layout.Drifted)+len(layout.Unbound) {
 			try++
 		}
 		layout = grown
