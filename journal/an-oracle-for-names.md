@@ -67,6 +67,9 @@ The generator also gave two fields one alias. The registry refuses that, as the 
 | 6227, 6259 | An inferred list of ids moved to text | The judge was wrong: it allows that for an id, but took the element for the name |
 | 5053 | Two Protobuf records swapped names, which stay away | Open: a struct can get no second column. Binding by the field's number would do, but would part the columns that a topic's messages share |
 | 5001 | As 1021 | Open |
+| 8130 | A JSON member went from `integer` to `number` and back, and its name returned to the old long. That had dropped the fractions without an error, as a column without the name may | A column that takes a name now waits for a backfill, if JSON has reached it only as an echo |
+| 8080 | An enum's row was null in a union's new `string` branch | The judge is wrong, and is not mended: it takes any symbol for a string. A unit test shows the symbol in its own branch |
+| 8215, 8233, 8263 | Names are withheld, though a decoder defines them: a Protobuf rename after plain JSON, records that swap names, and a member without a default in a list | Open. The query fails |
 
 **The five cases that pass.** One was a wrong answer: a Protobuf field that gained `optional` kept its zeros, so the same bytes gave 0 in an old row and null in a new one, and `count` and `avg` differed from a consumer's.
 A copy now leaves that value out (`Fill.Unset`), and the judge no longer allows it. Withholding was the alternative, and would have cost a name for an everyday change.

@@ -136,6 +136,11 @@ func (r *relater) claim(g *group) shred.Claim {
 	if before.Doubt == shred.DoubtJSON && next.Column != 0 { // those rows still have the member among their leftovers
 		r.retold = append(r.retold, next.Column)
 	}
+	// A column without the name drops the JSON that does not fit it, and gives the row no error.
+	isEchoed := func(s donor) bool { return s.in.language == shred.JSON && s.stored.Column != next.Column }
+	if next.Column != 0 && next.Column != before.Column && slices.ContainsFunc(g.donors, isEchoed) {
+		r.promoted = append(r.promoted, next.Column)
+	}
 
 	switch {
 	case next.Column != 0 && r.isTextForOtherType(g, next.Column):

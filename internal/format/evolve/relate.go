@@ -78,7 +78,7 @@ func relate(old, l shred.Layout, schemas map[int]shred.Schema) (_ shred.Layout, 
 	r.layout.Outlines = r.packedOutlines()
 	r.layout.Fills = joinFills(r.added)
 	r.layout.Lacking = shred.SortedSet(r.membersOf(r.lacking))
-	changed = slices.Concat(changed, changedFills(r.layout, old, len(old.Plans)), changedEchoes(r.layout, old), widenedCopies(old, r.tree))
+	changed = slices.Concat(changed, changedFills(r.layout, old, len(old.Plans)), changedEchoes(r.layout, old), widenedCopies(old, r.tree), r.promoted)
 	r.noteGains(old, changed)
 	if !maps.Equal(r.layout.DoubtedUnits(), old.DoubtedUnits()) || r.layout.NamesMoreNumbers(old) {
 		reread(&r.layout, l.Version)
@@ -278,12 +278,13 @@ type relater struct {
 	drifted map[int]bool
 	numbers map[int]bool // see onlyNumbers
 
-	origins []shred.Origins // by plan
-	members *shred.JSONMembers
-	speller *shred.Speller
-	added   []shred.Fill // each for one plan, and after those that it depends on
-	retold  []int        // the columns that copy a new one, which rows with leftovers may gain
-	lacking []int        // the columns that some plan should fill, and cannot
+	origins  []shred.Origins // by plan
+	members  *shred.JSONMembers
+	speller  *shred.Speller
+	added    []shred.Fill // each for one plan, and after those that it depends on
+	retold   []int        // the columns that copy a new one, which rows with leftovers may gain
+	promoted []int        // the columns that take a name, and have had JSON only as echoes
+	lacking  []int        // the columns that some plan should fill, and cannot
 
 	unbranched map[int]bool // the members with a union that has no branch for some version's value
 

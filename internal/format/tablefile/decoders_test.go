@@ -289,3 +289,23 @@ func TestARenamedJSONNumberMovesToALongToo(t *testing.T) {
 		fold(firstVersionsLong(1<<60+1)).backfill().want("m", fmt.Sprint("long: 12 ", float64(1<<60))).
 		fold(`{"n":1.5}`).backfill().want("m", "away")
 }
+
+// The long is older than the fractions, which were echoed into it without a word.
+func TestANameReturnsToAnOlderLongOnlyIfNoRowHasAFraction(t *testing.T) {
+	for _, name := range []string{"id", "n"} {
+		integer, number := jsonField(name, `{"type":"integer"}`), jsonField(name, `{"type":"number"}`)
+		event := func(value string) string { return `{"` + name + `":` + value + `}` }
+		afterNumber := func(value string) *namedTable {
+			x := newNamedTable(t, integer).fold("\x01" + event("1")).register(number).fold("\x02" + event(value)).backfill()
+			return x.register(jsonField(name, `{"type":["integer","null"]}`)).fold("\x03" + event("9007199254740995"))
+		}
+		afterNumber("2.5").want(name, "away").backfill().want(name, "away")
+		afterNumber("2").backfill().want(name, "long: 1 2 9.007199254740996e+15")
+	}
+}
+
+func TestASymbolStaysInItsBranchThoughTheUnionNowHasAStringInstead(t *testing.T) {
+	newNamedTable(t, avroField("n", `[{"type":"enum","name":"E","symbols":["A"]},"double"]`)).fold("\x01\x00\x00").
+		register(avroField("n", `["long","string"]`)).fold("\x02\x02\x02b").backfill().
+		want("n.E", "string: A null").want("n.string", "string: null b")
+}
