@@ -169,7 +169,7 @@ func (c *Cluster) Stream(topic string, visit func(*kgo.Record)) {
 		cancel()
 		c.must(ctx.Err())
 		if errors.Is(fetches.Err0(), context.DeadlineExceeded) {
-			commands.PassHoles(ctx, client, topic, positions)
+			commands.PassHoles(ctx, client, topic, positions, false)
 			continue
 		}
 		c.must(fetches.Err())
