@@ -19,7 +19,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
@@ -102,7 +101,7 @@ func (l line) wantClosed(t *testing.T, who string, req kmsg.Request) {
 func TestEveryKafkaAPIRefusesStrangersAndUsersWithoutRights(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1, StoreProfile: "none", Flags: map[up.Role][]string{up.Broker: {"--transactions"}}})
+	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1, StoreProfile: "none"})
 	ctx, broker, admin := t.Context(), c.Info().Kafka[0], kadm.NewClient(c.Client())
 	c.CreateTopic(hiddenTopic, 1, "retention.ms=86400000")
 	check(t, c.Client().ProduceSync(ctx, &kgo.Record{Topic: hiddenTopic, Value: []byte("hidden-event")}).FirstErr())

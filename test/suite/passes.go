@@ -47,9 +47,9 @@ var quickPass = pass{
 	name: "quick", takes: everyPackage, flags: []string{"-test.short"}, env: []string{"RAPID_CHECKS=500", "RAPID_STEPS=60"},
 }
 
-// notOutside are the tests that need the stand-in store or Tarn's own catalog, and two engines that
-// use the same S3 client as Spark.
-var notOutside = regexp.MustCompile(`^Test(Store|EverydayCommands|AnOverride|EnginesReadASecured|DuckDBWithItsDefaults|TrinoAndFlink|TheDemoSays)`)
+// notOutside are the tests that need the stand-in store or Tarn's own catalog, two engines that
+// use the same S3 client as Spark, and long tests of transactions, which ask nothing new of a store.
+var notOutside = regexp.MustCompile(`^Test(Store|EverydayCommands|AnOverride|EnginesReadASecured|DuckDBWithItsDefaults|TrinoAndFlink|TheDemoSays|NoTransactionIsTorn|TransactionsAreAnswered)`)
 
 // allPasses are `make test-all`.
 var allPasses = []pass{
