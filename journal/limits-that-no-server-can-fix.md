@@ -85,6 +85,11 @@ Not run: Kafka for held settings, users, ACLs or records; Confluent's registry, 
 | Lent keys | Not impossible. It is a credential with a stated life | A gateway (commit `a629623c`) ended them in time. It cost a broker about 2 core-seconds a GiB, scans took two to three times as long, and Trino's documented settings stopped working |
 | A schema's id confirms a guess | Holds for ids that exist. The guesser has the whole text, and learns no subject | [Hashed ids](bug-an-id-confirms-a-hidden-schema.md) would hide new schemas. 31 bits collide, and ids would no longer count up |
 
+## A later one
+
+[librdkafka's late look-up](three-broken-promises.md) holds. Its judge, a model that had not written the proof, read the script and ran it on Tarn and on Apache Kafka 4.4.0, with the same result.
+The second ListOffsets names no group and is the same bytes as an application's seek to the start, which needs that answer. An error is only retried.
+
 ## Misfiled
 
 Two were no wrong answers, and are now among those that stop or slow the service. A compacted topic that keeps deleted keys costs only space. A query of a name that never returns fails, and says nothing false.

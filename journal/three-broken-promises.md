@@ -18,7 +18,7 @@ A relay that holds one ListOffsets back shows this with librdkafka 2.16.1, and w
 
 That the first sighting had this cause is inferred. There the member also found its way back after two events, which this does not show. By the source, `latest` would skip events in the same way; that was not run.
 
-No fix was found. Any outcome of the old request, an error or a closed connection too, starts the timer. And the second request has the bytes of a seek to the beginning. It is a known issue.
+No fix was found. Any outcome of the old request, an error or a closed connection too, starts the timer. And the second request has the bytes of a seek to the beginning. It is [a limit](../docs/reference/limits/wrong-librdkafka-goes-back-after-a-late-look-up.md).
 
 ## 43: a transactional producer fell silent
 
