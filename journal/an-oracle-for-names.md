@@ -70,6 +70,10 @@ The generator also gave two fields one alias. The registry refuses that, as the 
 | 8130 | A JSON member went from `integer` to `number` and back, and its name returned to the old long. That had dropped the fractions without an error, as a column without the name may | A column that takes a name now waits for a backfill, if JSON has reached it only as an echo |
 | 8080 | An enum's row was null in a union's new `string` branch | The judge is wrong, and is not mended: it takes any symbol for a string. A unit test shows the symbol in its own branch |
 | 8215, 8233, 8263 | Names are withheld, though a decoder defines them: a Protobuf rename after plain JSON, records that swap names, and a member without a default in a list | Open. The query fails |
+| 8440 | A field has two aliases, and a writer has both names, one as a newer field. Tarn shows the older field's own value, which no stock decoder gives | Open. No cell has a value that its field lacks, but by the rule the name should be withheld |
+| 8174 | As 1021 | Open |
+
+Seeds 8000 to 8499 were played with both engines, before the fix of 8130: 11,549 answers and 968,052 cells, in 13 minutes. The seven above disagreed, so the goal of 500 that agree is still not met. No event's bytes differed.
 
 **The five cases that pass.** One was a wrong answer: a Protobuf field that gained `optional` kept its zeros, so the same bytes gave 0 in an old row and null in a new one, and `count` and `avg` differed from a consumer's.
 A copy now leaves that value out (`Fill.Unset`), and the judge no longer allows it. Withholding was the alternative, and would have cost a name for an everyday change.
