@@ -60,6 +60,8 @@ func startEngine(t *testing.T, c *harness.Cluster, name string, env ...string) *
 	harness.Must(t, err)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, stdout, log
 	cmd.Env = append(os.Environ(), "SPARK_LOCAL_DIRS="+dir, "PYSPARK_PYTHON="+cmd.Path, "PYSPARK_DRIVER_PYTHON="+cmd.Path)
+	// An engine that is given no keys would ask the machine's metadata service for some.
+	cmd.Env = append(cmd.Env, "AWS_EC2_METADATA_DISABLED=true")
 	cmd.Env = append(cmd.Env, env...)
 	if name == "Trino" {
 		store, err := json.Marshal(c.Info().S3)
