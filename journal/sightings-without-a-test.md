@@ -36,6 +36,7 @@ In one whole run the load was over 200, and the host took half of the cores. The
 
 At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledgedEventWithOrWithoutCompactors`, `TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty` and `TestEnginesFindAFieldsNameOnlyOnAColumnWithAllItsValues` (a registry write took over 5 s).
 `TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted` failed there twice; in the run that was read, its tables did not catch up in time. See [what the suite does about it](bug-the-suite-starves-its-heaviest-tests.md).
+At a load of 300 to 420, `TestFranzGosOwnTests` with the race detector failed in one of its first three runs: three creations of topics got `REQUEST_TIMED_OUT`. The likely cause, by reading and from deletions logged 0.4 s apart: when the catalog is slow, each deletion holds its broker's turn through a gap of up to 0.5 s, and a creation waits only 8 s behind them. It was not reproduced, and no fix was tried.
 
 ## Understood
 
