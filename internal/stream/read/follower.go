@@ -48,6 +48,7 @@ type recent struct {
 	arrived time.Time
 	block   *atomic.Pointer[content] // holds the block if this broker wrote or preloaded it, until it is evicted
 	coming  bool                     // its block is being preloaded; guarded by bandFollower.mu
+	getTook time.Duration            // for that; guarded likewise
 }
 
 func (w window) end(slot lane.Slot) record.Offset {
@@ -116,6 +117,7 @@ func (f *follower) noteTailed(slot lane.Slot) {
 
 func (f *follower) arrive(e *recent) {
 	e.coming = false
+	e.getTook = time.Since(e.arrived)
 	f.coming--
 	f.changed = true
 }
@@ -143,6 +145,9 @@ func (f *follower) publish() (news lane.SlotSet) {
 
 	for i := ready; i >= 0 && w[i].Position > f.announced; i-- {
 		news |= w[i].Filled()
+		if f.awaited(w[i].Entry) {
+			f.band.r.earlierGetsSeconds.Observe((time.Since(w[i].arrived) - w[i].getTook).Seconds())
+		}
 	}
 	if w[0].Position > f.announced {
 		news = ^lane.SlotSet(0) // entries may have been missed
