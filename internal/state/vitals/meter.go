@@ -47,7 +47,7 @@ const (
 
 // Sources are what a Meter asks. All but Store may be nil.
 type Sources struct {
-	// Store is untimed. Only a witness uses it.
+	// Store is used only by a witness.
 	Store objstore.Store
 	// Processors returns, since its last call, the share of its processors that
 	// this process has used, and the share that the host has taken from this machine.

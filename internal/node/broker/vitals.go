@@ -1,0 +1,22 @@
+package broker
+
+import (
+	"context"
+
+	"github.com/tarnhq/tarn/internal/state/vitals"
+)
+
+// measure keeps this broker's vitals until ctx ends.
+func (p *parts) measure(ctx context.Context) {
+	p.vitals.Run(ctx, vitals.Sources{
+		Store: p.store, Processors: p.cfg.Processors, Strained: p.intake.Strained, Limited: p.intake.Limited, Clients: p.kafka.ClientTrips(),
+	})
+}
+
+func (p *parts) timeCatalog() (done func()) {
+	activityDone, vitalsDone := p.activity.TimeCatalog(), p.vitals.TimeCatalog()
+	return func() {
+		activityDone()
+		vitalsDone()
+	}
+}
