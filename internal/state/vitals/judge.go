@@ -11,9 +11,11 @@ const (
 	// An older report than freshFor may be from before something slowed everybody.
 	freshFor = reportEvery + 2*lookEvery
 	// silentAfter is the age of a working seat's report at which it has missed two.
-	silentAfter = 2*reportEvery + 2*lookEvery
+	silentAfter = 3 * reportEvery
 	// settledAfter is how long the rest of a burst of reports takes to follow its first.
 	settledAfter = 100 * time.Millisecond
+	// A catalog that has held others up for troubledCatalogMs may have held one up for seconds.
+	troubledCatalogMs = 200
 
 	// lightLoadKB is too little work to explain a delay.
 	lightLoadKB = 1000
@@ -84,7 +86,9 @@ const (
 )
 
 func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
-	others := filter(reports, func(r Report) bool { return r.ID != seat.ID && r.Age <= freshFor })
+	others := filter(reports, func(r Report) bool {
+		return r.ID != seat.ID && r.Age <= freshFor && (r.Vitals.Working || r.Vitals.Witness)
+	})
 	if seat.Age > silentAfter {
 		return judgeSilence(seat, others)
 	}
@@ -127,15 +131,12 @@ func (r Report) hasPeer(other Report) bool {
 	return light || float64(other.Vitals.LoadKB) >= share*float64(r.Vitals.LoadKB)
 }
 
-// judgeSilence blames a seat for its missing reports, if the catalog takes those of others.
+// judgeSilence blames a seat for its missing reports, if the catalog has been taking those of other seats.
+// A witness may have missed an outage, so a lone seat is left to its lease.
 func judgeSilence(seat Report, others []Report) (Finding, outcome) {
 	// A judge that was paused hears of the others first, perhaps.
-	settled := filter(others, func(r Report) bool { return r.Age >= settledAfter })
-	usual, known := usualPeak(settled, Catalog)
-	switch {
-	case !known && len(others) == 0:
-		return Finding{}, needsWitness
-	case !known || usual >= limits[Catalog].behind:
+	settled := filter(others, func(r Report) bool { return r.Vitals.Working && r.Age >= settledAfter })
+	if usual, known := usualPeak(settled, Catalog); !known || usual >= troubledCatalogMs {
 		return Finding{}, isWell
 	}
 	return Finding{ID: seat.ID, Signal: Silent, DelayMs: int(seat.Age.Milliseconds()), PeersMs: int(reportEvery.Milliseconds())}, isSlow
@@ -172,11 +173,15 @@ func judgeClients(seat Report, peers []Report) (_ Finding, slow bool) {
 // neither end is slow by itself. It is the sequencer if all its mates agree, and otherwise those who complain.
 // A single mate is one word against another, and convicts nobody.
 func judgeLinks(seats []Report, slow map[int32]Finding) (found []Finding) {
+	// A round trip includes the stalls of both its ends.
+	unfit := map[int32]bool{}
+	for _, r := range seats {
+		_, isSlow := slow[r.ID]
+		unfit[r.ID] = isSlow || r.Age > freshFor || r.Vitals.Delays[Stalls].PeakMs > limits[Stalls].floor
+	}
 	observers := filter(seats, func(r Report) bool {
 		_, measured := r.Vitals.Delays[Network]
-		_, isSlow := slow[r.ID]
-		_, sequencerIsSlow := slow[r.Sequencer]
-		return measured && r.ID != r.Sequencer && r.Age <= freshFor && !isSlow && !sequencerIsSlow
+		return measured && r.ID != r.Sequencer && !unfit[r.ID] && !unfit[r.Sequencer]
 	})
 	mates := map[int32]int{}
 	complaints := map[int32][]Finding{}

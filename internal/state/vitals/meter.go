@@ -25,11 +25,16 @@ const (
 	// stallsMet is how many times a request can meet a stall: in the socket, and as its PUT and its commit are answered.
 	stallsMet = 3
 
+	// longestCall is the most that a call to the store counts for. In an outage all then look alike.
+	longestCall = 2 * time.Second
+	// So many calls may hang for the sake of their objects, on a good way to the store.
+	hungUploads, hungDownloads = 1, 3
+
 	// A seat is working while workingLooks of the last workingSpan have had segments.
 	workingLooks = 2
 	workingSpan  = 3 * time.Second
 
-	recentLoadTime, usualLoadTime = 1500 * time.Millisecond, 20 * time.Second
+	recentLoadTime, usualLoadTime = 500 * time.Millisecond, 20 * time.Second
 	// A seat that has fallen sick is short of something too, but keeps less than keptLoad of its usual load.
 	keptLoad = 0.6
 	// fullBusy is the share of its processors from which a broker's own work explains its delays.
@@ -63,10 +68,16 @@ type Meter struct {
 	work, uploads, downloads, catalog, trips stopwatch
 	written                                  atomic.Int64 // bytes, since the last look
 
-	seated, witnessing atomic.Bool
-	summoned, due      chan struct{}
+	seated atomic.Bool
+	// A witness reports all the while that it is measuring, but is believed only once it is witnessing.
+	measuring, witnessing atomic.Bool
+	summoned, due         chan struct{}
 
 	latest atomic.Pointer[snapshot]
+
+	// Tests replace these.
+	sleep func(context.Context, time.Duration) error
+	upTo  func(time.Duration) time.Duration
 }
 
 type snapshot struct {
@@ -76,7 +87,7 @@ type snapshot struct {
 
 // NewMeter returns a Meter that finds nothing until it is Run.
 func NewMeter() *Meter {
-	m := &Meter{summoned: make(chan struct{}, 1), due: make(chan struct{}, 1)}
+	m := &Meter{summoned: make(chan struct{}, 1), due: make(chan struct{}, 1), sleep: backoff.Sleep, upTo: rand.N[time.Duration]}
 	m.latest.Store(new(snapshot))
 	return m
 }
@@ -111,7 +122,7 @@ func (m *Meter) Run(ctx context.Context, from Sources) {
 		if m.seated.Load() && h.hasTraffic(time.Now()) {
 			tick = workingTick
 		}
-		stalls, err := watchStalls(ctx, tick)
+		stalls, err := m.watchStalls(ctx, tick)
 		if err != nil {
 			return
 		}
@@ -120,7 +131,7 @@ func (m *Meter) Run(ctx context.Context, from Sources) {
 		m.latest.Store(latest)
 
 		periodic := latest.Working && now.Sub(reportedAt) > reportEvery-lookEvery/2
-		if reportedAt.IsZero() || periodic || m.witnessing.Load() || latest.differsFrom(reported) {
+		if reportedAt.IsZero() || periodic || m.measuring.Load() || latest.differsFrom(reported) {
 			reported = latest.Vitals
 			reportedAt = now
 			wake.Notify(m.due)
@@ -163,12 +174,12 @@ type stalls struct {
 }
 
 // watchStalls sleeps for one look. The timers vary, so that they do not fall in step with a CPU quota.
-func watchStalls(ctx context.Context, tick time.Duration) (s stalls, _ error) {
+func (m *Meter) watchStalls(ctx context.Context, tick time.Duration) (s stalls, _ error) {
 	var squares float64
 	for s.span < lookEvery {
-		sleep := min(tick/2+rand.N(tick), lookEvery-s.span)
+		sleep := min(tick/2+m.upTo(tick), lookEvery-s.span)
 		began := time.Now()
-		if err := backoff.Sleep(ctx, sleep); err != nil {
+		if err := m.sleep(ctx, sleep); err != nil {
 			return s, err
 		}
 		took := time.Since(began)
@@ -187,10 +198,11 @@ type history struct {
 	*Meter
 	from Sources
 
-	signals map[Signal]series
-	clients map[string]series
-	traffic series // the looks that had segments
-	lost    float64
+	signals      map[Signal]series
+	clients      map[string]series
+	traffic      series // the looks that had segments
+	lost         float64
+	catalogStuck series
 
 	recentLoad, usualLoad float64 // bytes a second
 	busy, stolen          float64
@@ -211,15 +223,17 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 	h.gradeNoise(now)
 	h.lost = smooth(h.lost, float64(s.late)/float64(s.span), s.span, time.Second/2)
 
-	v := Vitals{Working: h.seated.Load() && h.hasTraffic(now), Noise: h.noise, Delays: map[Signal]Delay{}}
+	v := Vitals{Working: h.seated.Load() && h.hasTraffic(now), Witness: h.witnessing.Load(), Noise: h.noise, Delays: map[Signal]Delay{}}
 	for signal, readings := range h.signals {
-		rule := callRule
-		if signal == CPU || signal == Stalls {
-			rule = stallRule
-		}
-		if delay, known := readings.delay(now, rule); known {
+		if delay, known := readings.delay(now, ruleOf(signal)); known {
 			v.Delays[signal] = delay
 		}
+	}
+	// A call that hangs is no lasting delay, since the report would arrive only after the outage. It does tell of one.
+	if stuck := h.catalogStuck.within(now, catalogRule.peakSpan).highest(1); stuck >= lookEvery/2 {
+		delay := v.Delays[Catalog]
+		delay.PeakMs = max(delay.PeakMs, int(stuck.Milliseconds()))
+		v.Delays[Catalog] = delay
 	}
 	if v.Working {
 		usedUp := h.busy >= fullBusy || h.from.Strained != nil && h.from.Strained()
@@ -231,28 +245,40 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 	return &snapshot{Vitals: v, lost: h.lost}
 }
 
+func (h *history) add(signal Signal, now time.Time, delay time.Duration) {
+	h.signals[signal] = h.signals[signal].with(now, delay)
+}
+
 func (h *history) readSignals(now time.Time, s stalls) {
-	read := func(signal Signal, w *stopwatch, fewestStuck int) bool {
-		delay, known := w.look(now, fewestStuck)
-		if known {
-			h.signals[signal] = h.signals[signal].with(now, delay)
-		}
-		return known
-	}
-	// One object may hang by itself.
-	uploaded, downloaded := read(Upload, &h.uploads, 2), read(Download, &h.downloads, 4)
-	read(Catalog, &h.catalog, 1)
-	read(Network, &h.trips, 1)
+	h.add(Stalls, now, stallsMet*s.wait)
+	h.add(CPU, now, stallsMet*s.wait+h.work.lap(now).median)
+
+	uploaded := h.readStore(Upload, now, h.uploads.lap(now), hungUploads)
+	downloaded := h.readStore(Download, now, h.downloads.lap(now), hungDownloads)
 	if uploaded || downloaded {
 		h.traffic = h.traffic.with(now, 0)
 	}
-
-	work, worked := h.work.look(now, 1)
-	if !worked {
-		work = 0
+	calls := h.catalog.lap(now)
+	h.catalogStuck = h.catalogStuck.with(now, calls.stuck)
+	if calls.ended > 0 {
+		h.add(Catalog, now, calls.median)
 	}
-	h.signals[Stalls] = h.signals[Stalls].with(now, stallsMet*s.wait)
-	h.signals[CPU] = h.signals[CPU].with(now, stallsMet*s.wait+work)
+	if pings := h.trips.lap(now); pings.ended > 0 {
+		h.add(Network, now, pings.median)
+	}
+}
+
+// readStore goes by the fastest call, since a bad way slows them all. Others may be what an outage has left.
+func (h *history) readStore(signal Signal, now time.Time, calls lap, mayHang int) (read bool) {
+	switch {
+	case calls.ended > 0:
+		h.add(signal, now, min(calls.fastest, longestCall))
+	case calls.waiting > mayHang && calls.stuck >= lookEvery:
+		h.add(signal, now, min(calls.stuck, longestCall))
+	default:
+		return false
+	}
+	return true
 }
 
 func (h *history) readLoad(now time.Time, span time.Duration) {
@@ -290,7 +316,7 @@ func (h *history) readClients(now time.Time) map[string]Delay {
 // gradeNoise rises at the second stall, which is before a seat on the same machine is found slow.
 func (h *history) gradeNoise(now time.Time) {
 	readings := h.signals[Stalls]
-	late := max(readings.last(stallRule.of).highest(2), readings.mean())
+	late := max(readings.last(stallRule.fewest).highest(2), readings.mean())
 	noise := late + time.Duration(100*h.stolen*float64(stolenNoise))
 	grade := bits.Len64(uint64(noise / quietNoise))
 	if grade >= h.noise || now.Sub(h.noiseAt) >= noiseHold {

@@ -8,19 +8,32 @@ import (
 
 // A rule says how a signal's readings become a Delay.
 type rule struct {
-	// The lasting delay is the one that reached of the last of readings reach, if these are within span.
-	reached, of int
-	span        time.Duration
+	// The lasting delay is taken from the readings of the last least, or from the last fewest if those are more.
+	// They must be within span. All but spared of them reach it, and so does one of the newest.
+	least, span            time.Duration
+	fewest, spared, newest int
 	// peakSpan is longer than span, so that peers still show what a seat has not yet got over.
 	peakSpan time.Duration
 }
 
 var (
-	// Stalls come and go, and a few in two seconds are harm enough.
-	stallRule = rule{reached: 3, of: 8, span: 4 * time.Second, peakSpan: 5 * time.Second}
+	// Stalls come and go, and three in two seconds are harm enough.
+	stallRule = rule{fewest: 8, spared: 5, newest: 4, span: 4 * time.Second, peakSpan: 5 * time.Second}
 	// Any store has a tail, so nearly all calls must be slow.
-	callRule = rule{reached: 4, of: 5, span: 6 * time.Second, peakSpan: 8 * time.Second}
+	callRule = rule{fewest: 5, spared: 1, newest: 1, span: 6 * time.Second, peakSpan: 8 * time.Second}
+	// A peer's only calls to the catalog may be its reports, and it takes two of those to tell of a delay.
+	catalogRule = rule{least: 2 * reportEvery, fewest: 3, newest: 1, span: 5 * time.Second, peakSpan: 6 * time.Second}
 )
+
+func ruleOf(signal Signal) rule {
+	switch signal {
+	case CPU, Stalls:
+		return stallRule
+	case Catalog:
+		return catalogRule
+	}
+	return callRule
+}
 
 // A series is a signal's recent readings, oldest first. There is at most one for each look,
 // and looks stand still while the process does. So a pause is one reading, however long it is.
@@ -68,11 +81,13 @@ func (s series) mean() time.Duration {
 
 // delay is not known without a recent reading.
 func (s series) delay(now time.Time, r rule) (_ Delay, known bool) {
-	recent, longer := s.within(now, r.span).last(r.of), s.within(now, r.peakSpan)
+	count := max(r.fewest, len(s.within(now, r.least)))
+	recent, longer := s.within(now, r.span).last(count), s.within(now, r.peakSpan)
 	if len(recent) == 0 {
 		return Delay{}, false
 	}
-	lasting := recent.highest(r.reached)
+	// It ends with its cause, or it would be set against a witness who came after that.
+	lasting := min(recent.highest(count-r.spared), recent.last(r.newest).highest(1))
 	// The second highest leaves out one hiccup. The newest reading counts by itself, since it may be the first of many.
 	peak := max(longer.highest(2), longer[len(longer)-1].delay)
 	return Delay{LastingMs: int(lasting.Milliseconds()), PeakMs: int(peak.Milliseconds())}, true
@@ -118,17 +133,27 @@ func (w *stopwatch) add(delay time.Duration) {
 	}
 }
 
-// look returns the median of the calls that have ended since the last look. If none has, while at least
-// fewestStuck wait, it returns for how long. Otherwise a broker whose calls all hang would look idle.
-func (w *stopwatch) look(now time.Time, fewestStuck int) (_ time.Duration, known bool) {
+// A lap is what a stopwatch has timed since the last look.
+type lap struct {
+	ended           int
+	fastest, median time.Duration
+	// waiting calls have had no end for stuck. Without that, a broker whose calls all hang would look idle.
+	waiting int
+	stuck   time.Duration
+}
+
+func (w *stopwatch) lap(now time.Time) lap {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.ended) == 0 {
-		stuck := now.Sub(w.stuckSince)
-		return stuck, w.waiting >= fewestStuck && stuck >= lookEvery
+	l := lap{ended: len(w.ended), waiting: w.waiting}
+	if w.waiting > 0 {
+		l.stuck = now.Sub(w.stuckSince)
 	}
-	slices.Sort(w.ended)
-	median := w.ended[(len(w.ended)-1)/2]
-	w.ended = w.ended[:0]
-	return median, true
+	if l.ended > 0 {
+		slices.Sort(w.ended)
+		l.fastest = w.ended[0]
+		l.median = w.ended[(l.ended-1)/2]
+		w.ended = w.ended[:0]
+	}
+	return l
 }

@@ -23,6 +23,8 @@ import (
 type Vitals struct {
 	// Working says that it is a seat with traffic, and so will report again within a second.
 	Working bool `json:"working,omitempty"`
+	// Witness says that it has just measured itself because a judge asked, though it may have no work.
+	Witness bool `json:"witness,omitempty"`
 	// LoadKB is the kilobytes a second that it writes.
 	LoadKB int `json:"load_kb,omitempty"`
 	// Full says that its processors or its link are used up, while it gets as much done as ever.

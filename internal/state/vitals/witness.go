@@ -13,8 +13,6 @@ const (
 	// A witness makes witnessWrites small PUTs, one after the other, and reports for witnessFor more.
 	witnessWrites = 3
 	witnessFor    = time.Second
-	// witnessTimeout is the delay of a PUT that fails.
-	witnessTimeout = 2 * time.Second
 	// witnessRest bounds what a store that stays slow for everybody is asked.
 	witnessRest = 4 * time.Second
 )
@@ -30,14 +28,16 @@ func (m *Meter) witness(ctx context.Context, store objstore.Store) {
 			return
 		case <-m.summoned:
 		}
-		var slowest time.Duration
+		m.measuring.Store(true)
+		// That takes long enough for a seat to report that an outage has ended.
 		for range witnessWrites {
-			slowest = max(slowest, timeWrite(ctx, store))
+			m.uploads.add(timeWrite(ctx, store))
+			_ = backoff.Sleep(ctx, lookEvery)
 		}
-		m.uploads.add(slowest)
 		m.witnessing.Store(true)
 		_ = backoff.Sleep(ctx, witnessFor) // the loop ends with ctx
 		m.witnessing.Store(false)
+		m.measuring.Store(false)
 		_ = backoff.Sleep(ctx, witnessRest)
 		select {
 		case <-m.summoned: // it is out of date
@@ -47,11 +47,11 @@ func (m *Meter) witness(ctx context.Context, store objstore.Store) {
 }
 
 func timeWrite(ctx context.Context, store objstore.Store) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	ctx, cancel := context.WithTimeout(ctx, longestCall)
 	defer cancel()
 	began := time.Now()
 	if objstore.ProbeWrite(ctx, store) != nil {
-		return witnessTimeout
+		return longestCall
 	}
 	return time.Since(began)
 }
