@@ -82,7 +82,7 @@ type Meter struct {
 
 type snapshot struct {
 	Vitals
-	lost float64
+	lost, busy float64
 }
 
 // NewMeter returns a Meter that finds nothing until it is Run.
@@ -104,6 +104,13 @@ func (m *Meter) SetSeated(seated bool) { m.seated.Store(seated) }
 
 // Lost returns the share of the last second in which this process was stalled, or waited for a processor.
 func (m *Meter) Lost() float64 { return m.latest.Load().lost }
+
+// ShortOfCPU reports whether this process uses nearly all its processors, or has to wait for them.
+func (m *Meter) ShortOfCPU() bool {
+	const noticedLoss = 0.1
+	latest := m.latest.Load()
+	return latest.busy >= fullBusy || latest.lost >= noticedLoss
+}
 
 // Starved reports whether this process keeps having to wait for a processor.
 func (m *Meter) Starved() bool { return m.Report().Delays[Stalls].LastingMs >= limits[Stalls].alone }
@@ -242,7 +249,7 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 		v.Limited = h.from.Limited != nil && h.from.Limited()
 		v.Clients = h.readClients(now)
 	}
-	return &snapshot{Vitals: v, lost: h.lost}
+	return &snapshot{Vitals: v, lost: h.lost, busy: h.busy}
 }
 
 func (h *history) add(signal Signal, now time.Time, delay time.Duration) {
