@@ -58,6 +58,8 @@ type broker struct {
 	metrics *prometheus.Registry
 	stop    func()
 	quiet   func() // ends its steady producer, if it has one
+
+	lostPercent atomic.Int32
 }
 
 var defaults sequence.Config
@@ -81,6 +83,7 @@ func (r *rig) start(id int32, sequencing sequence.Config) *broker {
 	b.Node = r.network.Add(ingest.Config{
 		Broker: id, Catalog: b.catalog, Store: b.store, Cluster: b.cluster, Topics: b.topics, Tail: reader, Stream: reader,
 		Hint: hint, Now: time.Now, Logger: log, Registerer: b.metrics, Codec: segment.MinLZ,
+		Lost: func() float64 { return float64(b.lostPercent.Load()) / 100 },
 	}, sequencing)
 
 	// The topics are not followed, so a broker learns only what it must.
