@@ -17,27 +17,24 @@ func (t *Table) Replayer(id lane.ID) (_ Broker, ok bool) {
 	return highest(replayers, uint64(id/replayRun)), len(replayers) > 0
 }
 
-// findReplayers returns the healthy spares. It leaves out those beside a writer, unless that is all of them.
+// findReplayers returns the spares. It leaves out those beside a writer, unless that is all of them.
 func (t *Table) findReplayers() []Broker {
-	healthy := slices.DeleteFunc(slices.Clone(t.Spares()), func(b Broker) bool {
-		_, limited := t.shares[b.ID]
-		return limited
-	})
-	apart := slices.DeleteFunc(slices.Clone(healthy), t.BesideAWriter)
-	if len(apart) > 0 {
+	if apart := slices.DeleteFunc(slices.Clone(t.Spares()), t.BesideAWriter); len(apart) > 0 {
 		return apart
 	}
-	return healthy
+	return t.Spares()
 }
 
 // BesideAWriter reports whether b shares its machine's network with another broker that
-// has a lane. Brokers that advertise a loopback address use no network.
+// has a seat. Brokers that advertise a loopback address use no network.
 func (t *Table) BesideAWriter(b Broker) bool {
 	address, err := netip.ParseAddr(b.machine())
 	if b.machine() == "localhost" || err == nil && address.IsLoopback() {
 		return false
 	}
-	return slices.ContainsFunc(t.Brokers, func(other Broker) bool {
-		return other.ID != b.ID && other.machine() == b.machine() && t.Writes(other.ID)
-	})
+	others := t.seatMachines[b.machine()]
+	if t.Writes(b.ID) {
+		others--
+	}
+	return others > 0
 }

@@ -21,6 +21,7 @@ const (
 	// A part goes to the broker with the least load: the parts that it has from this
 	// one, plus these. So writers get parts only when the spares have plenty.
 	otherZoneLoad = 2
+	besideLoad    = 6
 	writerLoad    = 8
 	restingLoad   = 32
 	// restTime is how long a broker that failed, or was too slow, comes last.
@@ -42,8 +43,10 @@ type Helper struct {
 	// Address is for Config.Call. It is empty for this broker.
 	Address string
 	// Writes is set if it takes producers' events, which come first.
-	Writes    bool
-	OtherZone bool
+	Writes bool
+	// BesideAWriter is set if another broker on its machine does.
+	BesideAWriter bool
+	OtherZone     bool
 }
 
 // A roster remembers how other brokers have been doing. It is only a hint.
@@ -105,6 +108,8 @@ func (r *roster) load(h Helper) int {
 	}
 	if h.Writes {
 		load += writerLoad
+	} else if h.BesideAWriter {
+		load += besideLoad
 	}
 	if _, rests := r.resting[h.Address]; rests {
 		load += restingLoad

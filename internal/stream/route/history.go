@@ -1,0 +1,221 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+const (
+	// keptSamples is how many seconds a load must last to split a cell. Fewer may be only what producers had held back.
+	keptSamples = 3
+	// peakHalfLife is how slowly a lane's peak is forgotten, so that cells are sized for the peak of a day.
+	peakHalfLife = 6 * time.Hour
+	// usualMemory is how many samples the usual traffic is the mean of.
+	usualMemory = 10
+
+	// silentAge is the age at which a busy seat's report counts as missing, and oldAge that at which any does.
+	silentAge = 2 * busyReportPeriod
+	oldAge    = 2 * reportPeriod
+
+	// A stall is over when no seat has been catching up for stallCalm, or when they
+	// have been taking events for longestCatchUp: by then it is demand that keeps them full.
+	stallCalm      = 5 * time.Second
+	longestCatchUp = 2 * time.Minute
+
+	// A backlog is over after as long a calm as it has lasted, within these bounds.
+	shortestCalm, longestCalm = 2 * time.Second, 15 * time.Second
+)
+
+// A load is the events a second that each lane brings the busiest seat of its cell.
+type load map[lane.ID]float64
+
+// A history is what one deciding broker has seen. One that has just begun to decide assumes the worst.
+type history struct {
+	began, sampled time.Time
+	recent         []load // the last keptSamples, oldest first
+	peak           load
+	usual          float64 // the cluster's events a second, outside stalls
+
+	// A stall is a backlog in which the traffic has collapsed, since something has failed that all
+	// seats need. More seats do not help then, and what they take afterwards is not the demand.
+	collapsed, catchingUp time.Time // when it last was
+
+	backlogBegan, backlogSeen time.Time
+	replacing                 time.Time // since when spares have stood in for seats, with none of that stored
+}
+
+// A receivedReport is a broker's latest report. Age is by the clock of the broker that decides.
+type receivedReport struct {
+	report
+	from Broker
+	age  time.Duration
+}
+
+// note takes in what is known at every decision.
+func (h *history) note(d *draft, backlog bool, now time.Time) {
+	if h.began.IsZero() {
+		h.began = now
+		if d.Measured {
+			h.collapse(now)
+		}
+		if d.Backlog {
+			h.backlogBegan = now.Add(-longestCalm)
+			h.backlogSeen = now
+		}
+	}
+	if backlog {
+		if !h.inBacklog(now) {
+			h.backlogBegan = now
+		}
+		h.backlogSeen = now
+	}
+	switch {
+	case d.replaced == 0:
+		h.replacing = time.Time{}
+	case h.replacing.IsZero():
+		h.replacing = now
+	}
+}
+
+func (h *history) inBacklog(now time.Time) bool {
+	calm := min(max(h.backlogSeen.Sub(h.backlogBegan), shortestCalm), longestCalm)
+	return now.Sub(h.backlogSeen) < calm
+}
+
+func (h *history) collapse(now time.Time) {
+	h.collapsed = now
+	h.catchingUp = now
+}
+
+func (h *history) stalled(now time.Time) bool {
+	return now.Sub(h.catchingUp) < stallCalm && now.Sub(h.collapsed) < longestCatchUp
+}
+
+// sample takes in the traffic. It is called once in each samplePeriod, after note.
+func (h *history) sample(d *draft, reports []receivedReport, now time.Time) {
+	var fresh []receivedReport
+	var events, missing float64
+	for _, r := range reports {
+		rate := r.Traffic.sum()
+		switch {
+		case r.age >= silentAge && isBusy(rate, d.seatEvents()):
+			missing += rate
+		case r.age < oldAge:
+			fresh = append(fresh, r)
+			events += rate
+		}
+	}
+	latest := d.loadOf(fresh)
+	h.recent = append(h.recent[max(0, len(h.recent)+1-keptSamples):], latest)
+
+	backlog := now.Sub(h.backlogSeen) < samplePeriod
+	wasAway := !h.sampled.IsZero() && now.Sub(h.sampled) >= silentAge
+	fell := events < h.usual/2 && (backlog || missing > events)
+	h.sampled = now
+	switch {
+	case wasAway || fell:
+		h.collapse(now)
+	case h.stalled(now) && (backlog || d.anyOverloaded(latest)):
+		h.catchingUp = now
+	}
+	if h.stalled(now) {
+		h.recent = nil // nothing is learned from it
+		return
+	}
+	h.usual += (events - h.usual) / usualMemory
+	h.notePeak()
+}
+
+// notePeak lets the peak fade by one sample, and raises it to the load that has lasted.
+func (h *history) notePeak() {
+	const fading = 1 - 0.693*float64(samplePeriod)/float64(peakHalfLife)
+	if h.peak == nil {
+		h.peak = load{}
+	}
+	for id, events := range h.peak {
+		h.peak[id] = events * fading
+		if events < 1 {
+			delete(h.peak, id) // so deleted lanes go too
+		}
+	}
+	if len(h.recent) < keptSamples {
+		return
+	}
+	for id, lasting := range h.recent[0] {
+		for _, later := range h.recent[1:] {
+			lasting = min(lasting, later[id])
+		}
+		h.peak[id] = max(h.peak[id], lasting)
+	}
+}
+
+// lasting returns the lanes' mean load in the last few samples, and each cell's least. All are zero if there are fewer.
+func (h *history) lasting(d *draft, samples int) (mean weights, cells []float64) {
+	mean, cells = make(weights, len(d.lanes)), make([]float64, len(d.Cells))
+	if len(h.recent) < samples {
+		return mean, cells
+	}
+	for n, l := range h.recent[len(h.recent)-samples:] {
+		w := d.weigh(l)
+		for place := range w {
+			mean[place] += w[place] / float64(samples)
+		}
+		for i, events := range d.loads(w) {
+			if n == 0 || events < cells[i] {
+				cells[i] = events
+			}
+		}
+	}
+	return mean, cells
+}
+
+func (d *draft) weigh(l load) weights {
+	w := make(weights, len(d.lanes))
+	for place, id := range d.lanes {
+		w[place] = l[id]
+	}
+	return w
+}
+
+func (d *draft) anyOverloaded(l load) bool {
+	return slices.ContainsFunc(d.loads(d.weigh(l)), func(events float64) bool { return events > splitAbove*d.seatEvents() })
+}
+
+// loadOf adds up reports. Events count for their lane, whichever broker their producer has sent them to.
+func (d *draft) loadOf(reports []receivedReport) load {
+	if len(d.Cells) == 0 {
+		return nil
+	}
+	// The mates in a lost zone's cells take more, and have the room for it. So that splits no cell, unless they are strained.
+	present := float64(len(d.byZone)) / float64(d.zones())
+
+	total := load{}
+	cells := make([]float64, len(d.Cells))
+	type seat struct {
+		cell int
+		zone string
+	}
+	seats := map[seat]float64{}
+	for _, r := range reports {
+		scale := max(present, float64(r.Strain)/100*d.seatEvents()/max(r.Traffic.sum(), 1))
+		for id, events := range r.Traffic {
+			weight := float64(max(events, 0)) * scale
+			cell := d.cellOf(id)
+			total[id] += weight
+			cells[cell] += weight
+			seats[seat{cell, r.from.Zone}] += weight
+		}
+	}
+	busiest := make([]float64, len(d.Cells))
+	for s, events := range seats {
+		busiest[s.cell] = max(busiest[s.cell], events)
+	}
+	for id := range total {
+		if cell := d.cellOf(id); cells[cell] > 0 {
+			total[id] *= busiest[cell] / cells[cell]
+		}
+	}
+	return total
+}
