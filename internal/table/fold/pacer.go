@@ -32,7 +32,8 @@ const (
 //
 // A table that is too much work to share a round leaves it, and gets a pacer of its own: see aside.go.
 type pacer struct {
-	origin time.Time // of the band's clock
+	origin time.Time  // of the band's clock
+	leader index.Band // whose turns it shares
 
 	intervals   map[topic.ID]interval // of the tables that were caught up when they were last folded
 	measuredAt  time.Duration         // when tails were last measured, by the clock
@@ -47,9 +48,20 @@ type pacer struct {
 // newPacer shifts each band's clock, so that bands take turns and do not all want
 // memory, cores and the store at the same moment. began is the same for all bands.
 func newPacer(id index.Band, began time.Time) *pacer {
+	return &pacer{origin: began.Add(-shiftOf(id)), leader: id, intervals: map[topic.ID]interval{}}
+}
+
+func shiftOf(id index.Band) time.Duration {
 	_, phase := math.Modf(float64(id) * math.Phi)
-	shift := time.Duration(phase*float64(Period)) + time.Duration(id)*Period
-	return &pacer{origin: began.Add(-shift), intervals: map[topic.ID]interval{}}
+	return time.Duration(phase*float64(Period)) + time.Duration(id)*Period
+}
+
+// follow gives the band the turns of another. Its clock only ever jumps ahead, so no table misses one.
+func (p *pacer) follow(leader index.Band) {
+	const cycle = 12 * Period // a multiple of every default interval
+	ahead := ((shiftOf(leader)-shiftOf(p.leader))%cycle + cycle) % cycle
+	p.origin = p.origin.Add(-ahead)
+	p.leader = leader
 }
 
 func (p *pacer) clock() time.Duration { return time.Since(p.origin) }

@@ -3,10 +3,12 @@ package compactor
 import (
 	"cmp"
 	"context"
+	"maps"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/crew"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -24,10 +26,27 @@ var slownesses = map[string]func(*node){
 	"catalog": func(n *node) { n.catalog.SetFaults(catalog.Faults{Latency: 1500 * time.Millisecond}) },
 }
 
-func (s *scene) standings() *health.Standings {
-	standings, err := health.Read(s.t.Context(), s.catalog, string(nodestats.Compactor))
+// slow returns the share of each compactor that has less than a full one.
+func (s *scene) slow() map[string]int {
+	shares, err := crew.ReadSlow(s.t.Context(), s.catalog)
 	s.must(err)
-	return standings
+	return shares
+}
+
+func (s *scene) plan() crew.Plan {
+	item, err := catalog.Get(s.t.Context(), s.catalog, crew.PlanKey)
+	s.must(err)
+	return crew.DecodePlan(item.Value)
+}
+
+// bandsOf returns how many the stored plan gives to a compactor.
+func (s *scene) bandsOf(name string) (n int) {
+	for _, post := range s.plan() {
+		if post.Owner == name {
+			n++
+		}
+	}
+	return n
 }
 
 // flowOnTime is flow, and fails as soon as a table is late.
@@ -37,7 +56,7 @@ func (s *scene) flowOnTime(d time.Duration, topics ...*topic.Topic) {
 		s.flow(time.Millisecond, topics...)
 		for _, t := range topics {
 			if lag := s.lag(t); lag > promisedLag {
-				s.t.Fatalf("%s is %v behind; the verdicts are %+v", t.Name, lag, s.standings().Verdicts)
+				s.t.Fatalf("%s is %v behind; the plan is %v, and the slow are %v", t.Name, lag, s.plan(), s.slow())
 			}
 		}
 	}
@@ -48,15 +67,15 @@ func TestOthersTakeTheWorkOfASlowCompactor(t *testing.T) {
 		t.Run(signal, func(t *testing.T) {
 			play(t, 1, func(s *scene) {
 				topics := s.mixed(nil)
-				owner, other := byRank() // of the first band, and so of the wide table's commits
+				owner, other := twoNames() // of the first band, and so of the wide table's commits
 				sick := s.start(owner)
 				s.start(other)
 				s.flowOnTime(10*time.Second, topics...)
 
 				slow(sick)
 				s.flowOnTime(20*time.Second, topics...)
-				if standings := s.standings(); standings.Verdicts[owner].Signal != signal || standings.Share(other) != health.FullShare {
-					s.t.Errorf("the verdicts are %+v", standings.Verdicts)
+				if slow := s.slow(); !maps.Equal(slow, map[string]int{owner: 0}) || s.bandsOf(other) != len(s.plan()) {
+					s.t.Errorf("the plan is %v, and the slow are %v", s.plan(), slow)
 				}
 			})
 		})
@@ -100,7 +119,7 @@ func (c *deafCatalog) Watch(ctx context.Context, r catalog.Range, after catalog.
 func TestCompactorThatIsHeardButCannotHearIsAvoided(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		topics := s.mixed(nil)
-		owner, other := byRank()
+		owner, other := twoNames()
 		sick := new(deafCatalog)
 		s.start(owner, func(cfg *Config) {
 			sick.Catalog = cfg.RawCatalog
@@ -111,8 +130,8 @@ func TestCompactorThatIsHeardButCannotHearIsAvoided(t *testing.T) {
 
 		sick.deaf.Store(true)
 		s.flowOnTime(20*time.Second, topics...)
-		if standings := s.standings(); standings.Verdicts[owner].Signal != "catalog" {
-			s.t.Errorf("the verdicts are %+v", standings.Verdicts)
+		if s.bandsOf(other) != len(s.plan()) {
+			s.t.Errorf("the plan is %v", s.plan())
 		}
 	})
 }
@@ -122,12 +141,13 @@ func TestCompactorsThatAreAllSlowKeepTheirWork(t *testing.T) {
 		topics := s.mixed(nil)
 		nodes := []*node{s.start("x"), s.start("y"), s.start("z")}
 		s.flow(10*time.Second, topics...)
+		before := s.plan()
 		for _, n := range nodes {
 			slownesses["store"](n)
 		}
 		s.flow(30*time.Second, topics...)
-		if verdicts := s.standings().Verdicts; len(verdicts) > 0 {
-			s.t.Errorf("the verdicts are %+v", verdicts)
+		if len(s.slow()) > 0 || !maps.Equal(s.plan(), before) {
+			s.t.Errorf("the plan went from %v to %v, and the slow are %v", before, s.plan(), s.slow())
 		}
 	})
 }
@@ -135,7 +155,7 @@ func TestCompactorsThatAreAllSlowKeepTheirWork(t *testing.T) {
 func TestDrainedCompactorWorksOnlyIfNoOtherDoes(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		orders := s.create("orders", 3, nil)
-		owner, other := byRank()
+		owner, other := twoNames()
 		s.must(health.SetDrained(s.t.Context(), s.member, string(nodestats.Compactor), owner, true))
 		healthy := s.start(other)
 		time.Sleep(time.Second)
