@@ -10,10 +10,10 @@ import (
 // must get fewer and larger flushes. A bound on those that are unanswered does that, and has no
 // estimate to get wrong: the next flush goes as soon as there is room. See journal/open-flushes.md.
 const (
-	// minOpenFlushes is twice what a healthy broker has.
-	minOpenFlushes = 4
+	// minOpenFlushes is three times what a healthy broker has. With four, a stall of 250 ms would hold up the next flushes.
+	minOpenFlushes = 6
 	// roomyPath is the time to an answer below which no flush waits, however short the operator has made them.
-	roomyPath = 400 * time.Millisecond
+	roomyPath = 600 * time.Millisecond
 	// A flush stops counting after openFlushLife, or one stuck band would hold up all the others.
 	openFlushLife = time.Second
 )

@@ -26,8 +26,8 @@ func TestFlushesAreSpacedOnlyWhileTheCatalogIsSlow(t *testing.T) {
 			least, most int // flushes in 10 s
 		}{
 			{"with a catalog that is far away", 80 * ms, 95, 105},
-			{"with a long queue in the catalog", 450 * ms, 35, 45},
-			{"in an overload", 2 * time.Second, 35, 45},
+			{"with a long queue in the catalog", 450 * ms, 55, 75},
+			{"in an overload", 2 * time.Second, 55, 65},
 			{"right after it", 80 * ms, 95, 105},
 		} {
 			commitTime.Store(int64(phase.commit))

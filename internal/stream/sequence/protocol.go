@@ -20,7 +20,7 @@ package sequence
 // A writer PUTs each segment once, and never a claim alone. Whenever a claim is not in the
 // writer's segment, the sequencer stores it. So a cut asks nothing of writers: the sequencer
 // opens a term, claims their offers again, and sends each a new Claim, which replaces the last.
-// The writer that caused the cut is Deferred, and is claimed only once it has stored. So is one whose broker stalls.
+// The writer that caused the cut is Deferred, and is claimed only once it has stored. So is one that is starved.
 //
 // # Finding the sequencer
 //

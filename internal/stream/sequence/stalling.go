@@ -1,15 +1,19 @@
 package sequence
 
-// A broker that loses much of its time, to stalls or to neighbours on its machine, must delay only its own
+// A broker that loses much of its time, to stalls or to neighbours on its machine, should delay only its own
 // producers until routing has replaced it. Each offer says how much its broker has lately lost. Beside a
-// broker that is well, one that stalls is claimed only once it has stored, and gives up the bands that it sequences.
-// When all stall alike nothing changes, since either remedy would only add work. See journal/slow-seats.md.
+// broker that is well, one that stalls gives up the bands that it sequences. If its uploads are long too, it is
+// claimed only once it has stored. When all stall alike nothing changes, since either remedy would only add work.
+// See journal/slow-seats.md.
 
 import "time"
 
 const (
-	// stallingLoss is where a writer's stalls begin to cost its mates more than a second PUT costs its own producers.
+	// stallingLoss is well above what a busy machine with ordinary neighbours loses.
 	stallingLoss = 20
+	// longUploads is how many of a mate's uploads a writer's must take to be claimed late. That adds a PUT to its
+	// producers' wait, and twice as much once their requests in flight are used up. A shorter hold-up costs less.
+	longUploads = 2.5
 	// wellRatio is how many times less a broker must lose to count as well beside another.
 	wellRatio = 3
 	// lossLife is how long a Loss says anything about its broker.
@@ -28,13 +32,12 @@ func (l Loss) stallsBeside(other Loss) bool { return l >= stallingLoss && other 
 
 func (m *member) isWriting() bool { return time.Since(m.lastOffer) < lossLife }
 
-// wellBeside returns the writer with the lowest id that is well beside a loss, or Nobody.
+// wellBeside returns the writer with the lowest id that is well beside a loss, or nil.
 // All of a cell's bands then choose the same, and so keep sharing their transactions.
-func (t *tenure) wellBeside(loss Loss) int32 {
-	well := Nobody
+func (t *tenure) wellBeside(loss Loss) (well *member) {
 	for _, m := range t.members {
-		if m.isWriting() && loss.stallsBeside(m.loss) && (well == Nobody || m.broker < well) {
-			well = m.broker
+		if m.isWriting() && loss.stallsBeside(m.loss) && (well == nil || m.broker < well.broker) {
+			well = m
 		}
 	}
 	return well
@@ -42,7 +45,11 @@ func (t *tenure) wellBeside(loss Loss) int32 {
 
 // isInDoubt reports whether a claim that m had before its PUT would probably hold up others.
 func (t *tenure) isInDoubt(m *member) bool {
-	return m.record.isOnProbation() || t.wellBeside(m.loss) != Nobody
+	if m.record.isOnProbation() {
+		return true
+	}
+	well := t.wellBeside(m.loss)
+	return well != nil && float64(m.record.usualUpload()) >= longUploads*float64(well.record.usualUpload())
 }
 
 // stalls reports whether a broker writes this band, and stalls beside this one.
@@ -58,7 +65,7 @@ func (t *tenure) stalls(broker int32) bool {
 // handOverIfStalling does not wait for the open claims, since it would take long over them. Their writers offer them again.
 func (t *tenure) handOverIfStalling() {
 	self, well := t.s.cfg.Broker, t.wellBeside(LossOf(t.s.cfg.Lost()))
-	if well == Nobody || well == self {
+	if well == nil || well.broker == self {
 		t.stallingSince = time.Time{}
 		return
 	}
@@ -67,6 +74,6 @@ func (t *tenure) handOverIfStalling() {
 	}
 	if time.Since(t.stallingSince) >= lastingStalls && time.Since(t.began) >= maxTruce {
 		t.s.metrics.handovers.Inc()
-		t.b.endTenure(well, self)
+		t.b.endTenure(well.broker, self)
 	}
 }

@@ -14,9 +14,10 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
+const shortestStall, longestStall = 20 * time.Millisecond, 250 * time.Millisecond
+
 // stall holds up a broker's messages, and the answers to its calls, until the returned function is called.
 func (z *zones) stall(b *broker) (end func()) {
-	const shortest, longest = 20 * time.Millisecond, 250 * time.Millisecond
 	var mu sync.Mutex
 	var wakes time.Time
 	awaitWaking := func() {
@@ -40,7 +41,9 @@ func (z *zones) stall(b *broker) (end func()) {
 	var stalling sync.WaitGroup
 	stalling.Go(func() {
 		random := rand.New(rand.NewPCG(1, uint64(b.id)))
-		length := func() time.Duration { return shortest + time.Duration(random.Int64N(int64(longest-shortest))) }
+		length := func() time.Duration {
+			return shortestStall + time.Duration(random.Int64N(int64(longestStall-shortestStall)))
+		}
 		for backoff.Sleep(ctx, length()) == nil {
 			still := length()
 			mu.Lock()
@@ -59,16 +62,31 @@ func (z *zones) stall(b *broker) (end func()) {
 	}
 }
 
-func TestAStallingWriterDelaysOnlyItsOwnProducers(t *testing.T) {
+// Claiming it late would spare its mates little, and make its own producers wait much longer.
+func TestAWriterThatOnlyStallsDelaysItsMatesByAStallAtMost(t *testing.T) {
 	inZones(t, func(t *testing.T, z *zones) {
 		end := z.stall(z.brokers[2])
-		z.during(time.Second).wantBelow(t, 2*usualAck, 1, 2)
 		meanwhile := z.during(time.Minute)
 		end()
+		meanwhile.wantBelow(t, usualAck+longestStall, 1, 2)
+		z.wantTerms(1)
+	})
+}
+
+// Its uploads are too quick for a cut, and would hold up every claim of its mates.
+func TestAStarvedWriterDelaysOnlyItsOwnProducers(t *testing.T) {
+	inZones(t, func(t *testing.T, z *zones) {
+		starved := z.brokers[2]
+		starved.lostPercent.Store(50)
+		starved.store.SetFaults(objstore.Faults{MinDelay: 300 * time.Millisecond, MaxDelay: 350 * time.Millisecond})
+		z.during(5*time.Second).wantBelow(t, 2*usualAck, 1, 2)
+		meanwhile := z.during(time.Minute)
 		meanwhile.wantBelow(t, usualAck, 1, 2)
-		meanwhile.wantBelow(t, 1500*time.Millisecond, 3)
+		meanwhile.wantBelow(t, time.Second, 3)
 		z.wantTerms(1)
 
+		starved.lostPercent.Store(0)
+		starved.store.SetFaults(usualStore)
 		z.during(time.Second)
 		z.during(5*time.Second).wantBelow(t, usualAck, 1, 2, 3)
 	})
@@ -80,7 +98,7 @@ func TestAStallingSequencerHandsOverUntilItIsWell(t *testing.T) {
 		z.during(2*time.Second).wantBelow(t, time.Second, 2, 3)
 		meanwhile := z.during(time.Minute)
 		end()
-		meanwhile.wantBelow(t, usualAck, 2, 3)
+		meanwhile.wantBelow(t, usualAck+longestStall, 2, 3)
 		z.wantTerms(2)
 
 		z.during(5*time.Second).wantBelow(t, 1500*time.Millisecond, 1, 2, 3)
