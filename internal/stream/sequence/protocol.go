@@ -215,6 +215,20 @@ type Taken struct {
 	Tip Tip // zero while a term is being opened
 }
 
+// Landed tells a band's other writers that some blocks are stored, so that they can read them during the commit.
+// It is a hint: the blocks may never be committed.
+type Landed struct {
+	Object string // the copy that is stored
+	Blocks []LandedBlock
+}
+
+// A LandedBlock is where one lane's block lies, and its size once decoded.
+type LandedBlock struct {
+	Lane           lane.ID
+	Offset, Length int64
+	Bytes          int
+}
+
 // A Claim is an offer's place in a term. An offer has at most one in each term, which may be sent twice.
 type Claim struct {
 	Band    lane.Band
@@ -310,3 +324,4 @@ func (*Stalled) reply()  {}
 func (*Claim) reply()    {}
 func (*Deferred) reply() {}
 func (*Result) reply()   {}
+func (*Landed) reply()   {}

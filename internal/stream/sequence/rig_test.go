@@ -55,6 +55,7 @@ type broker struct {
 	store   *objstore.Faulty
 	cluster *cluster.Cluster
 	topics  *topic.Registry
+	reader  *read.Reader
 	metrics *prometheus.Registry
 	stop    func()
 	quiet   func() // ends its steady producer, if it has one
@@ -74,6 +75,7 @@ func (r *rig) start(id int32, sequencing sequence.Config) *broker {
 	b.cluster = must(cluster.Join(ctx, b.catalog, b.store))
 	b.topics = must(topic.Open(ctx, b.catalog, b.cluster, log))
 	reader := read.New(read.Config{Catalog: b.catalog, Store: b.store, Topics: b.topics, Logger: log})
+	b.reader = reader
 	hint := func(lane.Band) int32 {
 		if hinted := r.hint.Load(); hinted != 0 {
 			return hinted
