@@ -144,7 +144,11 @@ func (l *blockLoader) get(ctx context.Context, near []wantedBlock) (awaiting []*
 	for i, w := range near {
 		refs[i] = w.Ref
 	}
-	for i, got := range copies.ReadBlocks(ctx, l.cache.r.cfg.Store, refs...) {
+	read := copies.ReadBlocks
+	if l.cache == l.cache.r.tail {
+		read = copies.ReadAny // older segments have lost their twins to the sweep
+	}
+	for i, got := range read(ctx, l.cache.r.cfg.Store, refs...) {
 		u := near[i].unit
 		if got.Err != nil || u.evicted.Load() {
 			fill(u, nil, got.Err)
