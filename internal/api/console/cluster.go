@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
+	apinodes "github.com/tarnhq/tarn/internal/api/nodes"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
@@ -109,7 +110,7 @@ func (c *Console) readStandings(ctx context.Context) (map[nodestats.Role]*health
 	defer cancel()
 	all := map[nodestats.Role]*health.Standings{}
 	for _, role := range []nodestats.Role{nodestats.Broker, nodestats.Compactor} {
-		if standings, err := health.Read(ctx, c.cfg.Catalog, string(role)); err == nil {
+		if standings, err := apinodes.ReadStandings(ctx, c.cfg.Catalog, string(role)); err == nil {
 			all[role] = standings
 		}
 	}

@@ -15,11 +15,3 @@ func (p *parts) measure(ctx context.Context) {
 		Store: p.store, Processors: p.cfg.Processors, Strained: p.intake.Strained, Limited: p.intake.Limited, Clients: p.kafka.ClientTrips(),
 	})
 }
-
-func (p *parts) timeCatalog() (done func()) {
-	activityDone, vitalsDone := p.activity.TimeCatalog(), p.vitals.TimeCatalog()
-	return func() {
-		activityDone()
-		vitalsDone()
-	}
-}

@@ -40,11 +40,9 @@ func (m *metrics) tookTurn() {
 
 func newMetrics(m *Monitor) *metrics {
 	with := promauto.With(m.cfg.Registerer)
-	with.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tarn_node_share_percent", Help: "How much of a healthy node's work this one may have: 0 if it is avoided or drained.",
-	}, func() float64 { return float64(m.Standings().Share(m.cfg.Self.Name)) })
 	if m.cfg.Registerer != nil {
-		m.cfg.Registerer.MustRegister(avoidedNodes{m})
+		share := func() int { return m.Standings().Share(m.cfg.Self.Name) }
+		m.cfg.Registerer.MustRegister(Collector{Self: m.cfg.Self.Name, Share: share, Reasons: m.reasons})
 	}
 	all := &metrics{requests: with.NewCounterVec(prometheus.CounterOpts{
 		Name: "tarn_health_requests_total",
@@ -63,33 +61,24 @@ func newMetrics(m *Monitor) *metrics {
 	return all
 }
 
-var avoidedDesc = prometheus.NewDesc("tarn_node_avoided",
-	"1 for each running node that gets no work. The reason is drained, or the signal that it is slow on. Only a few healthy nodes report it.",
-	[]string{"node", "reason"}, nil)
-
-// avoidedNodes leaves the reporting to the judges, because a slow node may not be scraped.
-type avoidedNodes struct{ m *Monitor }
-
-func (a avoidedNodes) Describe(to chan<- *prometheus.Desc) { to <- avoidedDesc }
-
-func (a avoidedNodes) Collect(to chan<- prometheus.Metric) {
-	// So that the series exists in a healthy cluster.
-	to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 0, a.m.cfg.Self.Name, "none")
-
-	latest := a.m.news.Load()
-	if len(latest.Verdicts)+len(latest.Drained) == 0 || !a.m.isJudge(latest) {
-		return
+// reasons leaves the reporting to the judges.
+func (m *Monitor) reasons() map[string]string {
+	latest := m.news.Load()
+	if len(latest.Verdicts)+len(latest.Drained) == 0 || !m.isJudge(latest) {
+		return nil
 	}
-	for _, node := range a.m.cfg.Nodes() {
+	reasons := map[string]string{}
+	for _, node := range m.cfg.Nodes() {
 		if latest.Share(node.Name) == 0 {
-			to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 1, node.Name, latest.reason(node))
+			reasons[node.Name] = latest.reason(node)
 		}
 	}
+	return reasons
 }
 
 func (s *Standings) reason(node Node) string {
 	if s.Drained[node.Name] {
-		return "drained"
+		return DrainedReason
 	}
 	return s.Verdicts[node.Name].Signal
 }
