@@ -22,6 +22,11 @@ const (
 	settleTime       = 10 * time.Second
 	longestUnsettled = time.Minute
 
+	// A backlog is over after a calm as long as itself, within these bounds. So a hiccup holds up no swap for long.
+	shortestCalm, longestCalm = 3 * time.Second, 15 * time.Second
+	// relapseTime is how soon after its end a backlog must return to count as the same.
+	relapseTime = 30 * time.Second
+
 	// rankRest is the least time between two changes of the spares' stored order.
 	rankRest = 10 * time.Second
 )
@@ -52,11 +57,11 @@ type observation struct {
 func decide(o observation) (_ seating, moves []string) {
 	if o.fitted.replaced > 0 && !o.settled() {
 		next := o.stored.clone()
-		next.Backlog = o.history.inBacklog(o.now)
+		next.Backlog = o.backlog()
 		return next, nil
 	}
 	d := o.fitted.clone()
-	d.Backlog = o.history.inBacklog(o.now)
+	d.Backlog = o.backlog()
 	moves = slices.Repeat([]string{moveReplace}, d.replaced)
 	d.takeBack(o)
 
@@ -71,10 +76,29 @@ func decide(o observation) (_ seating, moves []string) {
 	d.Measured = moved.Measured
 	// On one machine the order tells nothing.
 	severalMachines := slices.ContainsFunc(d.brokers, func(b Broker) bool { return b.machine() != d.brokers[0].machine() })
-	if !d.Ranked.within(rankRest, o.now) && !d.Backlog && (severalMachines || len(d.Noisy) > 0) {
+	if !d.Ranked.within(rankRest, o.now) && !d.Backlog.lasts() && (severalMachines || len(d.Noisy) > 0) {
 		d.rank(o)
 	}
 	return d.seating, moves
+}
+
+// backlog returns what should be stored of it. Only present evidence begins one, and only a
+// calm since its stored beginning ends it. So two deciders that differ do not take turns.
+func (o observation) backlog() backlog {
+	b, seen := o.stored.Backlog, o.history.backlogSeen
+	switch {
+	case b.lasts():
+		calm := min(max(seen.Sub(time.UnixMilli(int64(b.Began))), shortestCalm), longestCalm)
+		if o.now.Sub(seen) >= calm && !b.Began.within(calm, o.now) {
+			b.Ended = momentOf(o.now)
+		}
+	case !o.findings.Backlog:
+	case b.Ended.within(relapseTime, o.now):
+		b.Ended = 0
+	default:
+		b = backlog{Began: momentOf(o.now)}
+	}
+	return b
 }
 
 // settled reports whether the spares that stand in for absent seats should keep them.

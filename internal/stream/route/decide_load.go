@@ -32,6 +32,9 @@ const (
 	adjustRest = 10 * time.Minute
 )
 
+// overloads reports whether some events a second are too many for a seat.
+func (d *draft) overloads(events float64) bool { return events > splitAbove*d.seatEvents() }
+
 // evenOutFirst follows the first real traffic at once. Until then cells have equal numbers of lanes, whose loads may differ tenfold.
 func (d *draft) evenOutFirst(o observation) []string {
 	w, loads := o.history.lasting(d, keptSamples-1)
@@ -40,12 +43,12 @@ func (d *draft) evenOutFirst(o observation) []string {
 		return nil
 	}
 	// Seats that are behind take what they can, and not what is sent. So they are measured again afterwards.
-	d.Measured = !d.Backlog
-	if d.Backlog && slices.Max(loads) <= splitAbove*d.seatEvents() {
+	d.Measured = !d.Backlog.lasts()
+	if d.Backlog.lasts() && !slices.ContainsFunc(loads, d.overloads) {
 		return nil
 	}
 	count := len(d.Cells)
-	if total > splitAbove*float64(count) {
+	if total > splitAbove*float64(count) && d.Measured {
 		count = min(int(math.Ceil(total)), count+d.roomForCells(), len(d.lanes))
 	}
 	return d.evenOut(w, count, o.now)
@@ -62,41 +65,67 @@ func (d *draft) evenOut(w weights, count int, now time.Time) []string {
 	return []string{moveEven}
 }
 
-// relieve splits the cells that are overloaded, heaviest first. Without spares for that, it evens all out.
-func (d *draft) relieve(o observation) (moves []string) {
+// relieve splits the cells that are overloaded. Without spares for that, it evens all out.
+func (d *draft) relieve(o observation) []string {
+	if !d.Backlog.lasts() {
+		if moves := d.splitOverloaded(o); len(moves) > 0 {
+			return moves
+		}
+		w, loads := o.history.lasting(d, keptSamples)
+		if slices.ContainsFunc(loads, d.overloads) && len(d.Cells) >= d.mostCells() && !d.Evened.within(evenRest, o.now) {
+			return d.evenOut(w, len(d.Cells), o.now)
+		}
+		return nil
+	}
+
+	// This backlog is no stall, so the seats may just be too few. But if more have not helped, more will not.
+	b := &d.Backlog
+	sameRound := b.Split.within(splitRest/2, o.now)
+	if !sameRound && o.history.events < (1+leastGain)*float64(b.Events) {
+		return nil
+	}
+	moves := d.splitOverloaded(o)
+	if len(moves) > 0 && !sameRound {
+		b.Split = momentOf(o.now)
+		b.Events = int(o.history.events)
+	}
+	return moves
+}
+
+// splitOverloaded begins with the heaviest cell, since the spares may run out.
+func (d *draft) splitOverloaded(o observation) (moves []string) {
 	for {
 		w, loads := o.history.lasting(d, keptSamples)
+		if !slices.ContainsFunc(loads, d.overloads) {
+			return moves
+		}
 		worst, pieces := -1, 0
+		room := d.roomForCells()
 		for i, events := range loads {
 			if d.Cells[i].Split.within(splitRest, o.now) || worst >= 0 && events <= loads[worst] {
 				continue
 			}
-			if n := d.piecesFor(i, events, w); n > 1 {
+			if n := d.piecesFor(i, events, w, room); n > 1 {
 				worst = i
 				pieces = n
 			}
 		}
-		if worst >= 0 {
-			d.split(worst, w, pieces)
-			d.rest(worst, worst+pieces, o.now)
-			moves = append(moves, moveSplit)
-			continue
+		if worst < 0 {
+			return moves
 		}
-		overloaded := len(loads) > 0 && slices.Max(loads) > splitAbove*d.seatEvents()
-		if len(moves) == 0 && overloaded && len(d.Cells) >= d.mostCells() && !d.Backlog && !d.Evened.within(evenRest, o.now) {
-			return d.evenOut(w, len(d.Cells), o.now)
-		}
-		return moves
+		d.split(worst, w, pieces)
+		d.rest(worst, worst+pieces, o.now)
+		moves = append(moves, moveSplit)
 	}
 }
 
 // piecesFor returns into how many cells one with a lasting load should be split, or 1.
-func (d *draft) piecesFor(cell int, events float64, w weights) int {
-	if events <= splitAbove*d.seatEvents() {
+func (d *draft) piecesFor(cell int, events float64, w weights, room int) int {
+	if !d.overloads(events) {
 		return 1
 	}
 	lanes := d.lanesOf(cell)
-	pieces := min(int(math.Ceil(events/d.seatEvents())), 1+d.roomForCells(), lanes.length())
+	pieces := min(int(math.Ceil(events/d.seatEvents())), 1+room, lanes.length())
 	// A lane has one seat in a zone, however hot it is, so more pieces may gain nothing.
 	best := 1
 	heaviest := w.of(lanes)
@@ -126,7 +155,7 @@ func (d *draft) rest(first, end int, now time.Time) {
 // reshapeIdle gives a cluster that has had no traffic the shape that it would
 // have had, if its brokers and topics had all been there from the start.
 func (d *draft) reshapeIdle(o observation) []string {
-	if d.Measured || d.Backlog || len(d.Cells) == 0 || len(o.history.recent) == 0 {
+	if d.Measured || d.Backlog.lasts() || len(d.Cells) == 0 || len(o.history.recent) == 0 {
 		return nil
 	}
 	for _, l := range o.history.recent {

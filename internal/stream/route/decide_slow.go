@@ -29,7 +29,7 @@ const (
 
 // swapSlow leaves out the slow seats' brokers, worst first, as far as the budgets allow. Spares take their seats.
 func (d *draft) swapSlow(o observation) (moves []string) {
-	if d.Backlog || len(o.findings.Slow) == 0 {
+	if d.Backlog.lasts() || len(o.findings.Slow) == 0 {
 		return nil
 	}
 	seated := d.seated()
@@ -63,7 +63,7 @@ func (d *draft) swapSlow(o observation) (moves []string) {
 // isBetterWithout reports whether the lanes of a slow seat have a better place to go.
 func (d *draft) isBetterWithout(slow Broker, cell int, o observation) bool {
 	w, loads := o.history.lasting(d, keptSamples-1)
-	if d.piecesFor(cell, loads[cell], w) > 1 {
+	if d.piecesFor(cell, loads[cell], w, d.roomForCells()) > 1 {
 		return false // any broker would be slow with that load, and the cell is about to be split
 	}
 	if len(d.sparesIn(slow.Zone)) > 0 {
@@ -75,7 +75,7 @@ func (d *draft) isBetterWithout(slow Broker, cell int, o observation) bool {
 		others = len(d.brokers) - 1
 		load *= float64(len(d.byZone))
 	}
-	return others > 0 && load/float64(others) <= splitAbove*d.seatEvents()
+	return others > 0 && !d.overloads(load/float64(others))
 }
 
 // passSequencing has a well mate sequence the cell of a slow sequencer. It is

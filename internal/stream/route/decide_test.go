@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/vitals"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -282,6 +283,7 @@ func TestNothingMovesInABacklogAndNothingIsLearnedFromIt(t *testing.T) {
 	for name, fault := range map[string]func(f *fleet, on bool){
 		"the store is down": func(f *fleet, on bool) { f.storeDown = on },
 		"no broker has CPU": func(f *fleet, on bool) { f.starved = on },
+		"the store is slow": func(f *fleet, on bool) { f.storeTakes = map[bool]float64{true: 0.4 * fleetPeak}[on] },
 		"all start afresh":  func(f *fleet, on bool) { f.storeDown, f.deciders = on, nil },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -294,8 +296,8 @@ func TestNothingMovesInABacklogAndNothingIsLearnedFromIt(t *testing.T) {
 			last := f.seat(3, "a")
 			f.slow = func(b Broker) bool { return b == last }
 			f.wantStill("while the seats catch up", fleetPeak, 20*time.Second)
-			if !f.view.seating.Backlog || f.busiest() < 0.99*fleetMost {
-				t.Errorf("backlog: %v; the busiest seat takes %.0f events a second", f.view.seating.Backlog, f.busiest())
+			if !f.view.seating.Backlog.lasts() || f.busiest() < 0.99*fleetMost {
+				t.Errorf("backlog: %v; the busiest seat takes %.0f events a second", f.view.seating.Backlog.lasts(), f.busiest())
 			}
 			f.slow = nobody
 			f.wantStill("afterwards", fleetPeak, 2*time.Minute)
@@ -305,10 +307,47 @@ func TestNothingMovesInABacklogAndNothingIsLearnedFromIt(t *testing.T) {
 					t.Errorf("a cell's peak is taken to be %.0f events a second", peak)
 				}
 			}
-			if f.view.seating.Backlog {
+			if f.view.seating.Backlog.lasts() {
 				t.Error("the backlog is not over")
 			}
 		})
+	}
+}
+
+func TestAColdClusterOnASlowStoreStopsSplittingWhenThatHasNotHelped(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, threeZones...)
+	f.storeTakes = 0.4 * fleetPeak
+	if f.run(fleetPeak, 2*time.Minute); f.cells() > 2*13 {
+		t.Errorf("%d cells, after %v", f.cells(), f.moves)
+	}
+}
+
+func TestAColdClusterWithoutCPUSplitsNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, threeZones...)
+	f.starved = true
+	f.wantStill("without CPU", fleetPeak, time.Minute)
+}
+
+func TestDecidersThatDifferOnABacklogDoNotTakeTurns(t *testing.T) {
+	t.Parallel()
+	f := newWarmFleet(t, threeZones...)
+	var witness, other decider
+	stored, changes := f.view.seating, 0
+	for step := range 200 {
+		f.now = f.now.Add(100 * time.Millisecond)
+		for _, d := range []*decider{&witness, &other} {
+			next, _ := d.next(f.table, nil, vitals.Findings{Backlog: d == &witness && step == 10}, f.now)
+			if next.Backlog.lasts() != stored.Backlog.lasts() {
+				changes++
+			}
+			stored = next
+			f.route(next)
+		}
+	}
+	if changes != 2 {
+		t.Errorf("one late moment began or ended a backlog %d times", changes)
 	}
 }
 

@@ -218,9 +218,9 @@ func (r *Router) logMoves(before, next seating, moves []string) {
 		}
 	}
 	switch {
-	case next.Backlog && !before.Backlog:
+	case next.Backlog.lasts() && !before.Backlog.lasts():
 		r.cfg.Logger.Info("most writers are late; none is replaced for being slow until they have caught up")
-	case before.Backlog && !next.Backlog:
+	case before.Backlog.lasts() && !next.Backlog.lasts():
 		r.cfg.Logger.Info("the writers have caught up")
 	}
 }

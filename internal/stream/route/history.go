@@ -23,9 +23,8 @@ const (
 	// have been taking events for longestCatchUp: by then it is demand that keeps them full.
 	stallCalm      = 5 * time.Second
 	longestCatchUp = 2 * time.Minute
-
-	// A backlog is over after as long a calm as it has lasted, within these bounds.
-	shortestCalm, longestCalm = 2 * time.Second, 15 * time.Second
+	// stallBelow is the share of its usual traffic below which a cluster with a backlog has a stall.
+	stallBelow = 0.9
 )
 
 // A load is the events a second that each lane brings the busiest seat of its cell.
@@ -36,14 +35,14 @@ type history struct {
 	began, sampled time.Time
 	recent         []load // the last keptSamples, oldest first
 	peak           load
-	usual          float64 // the cluster's events a second, outside stalls
+	events, usual  float64 // the cluster's a second: in the last sample, and before any backlog
 
-	// A stall is a backlog in which the traffic has collapsed, since something has failed that all
-	// seats need. More seats do not help then, and what they take afterwards is not the demand.
+	// A stall is a backlog that more seats would not cure: the traffic has fallen, since something has failed that
+	// all need, or others take the seats' CPU. What they take then and just after is not the demand.
 	collapsed, catchingUp time.Time // when it last was
 
-	backlogBegan, backlogSeen time.Time
-	replacing                 time.Time // since when spares have stood in for seats, with none of that stored
+	backlogSeen time.Time
+	replacing   time.Time // since when spares have stood in for seats, with none of that stored
 }
 
 // A receivedReport is a broker's latest report. Age is by the clock of the broker that decides.
@@ -60,15 +59,11 @@ func (h *history) note(d *draft, backlog bool, now time.Time) {
 		if d.Measured {
 			h.collapse(now)
 		}
-		if d.Backlog {
-			h.backlogBegan = now.Add(-longestCalm)
+		if d.Backlog.lasts() {
 			h.backlogSeen = now
 		}
 	}
 	if backlog {
-		if !h.inBacklog(now) {
-			h.backlogBegan = now
-		}
 		h.backlogSeen = now
 	}
 	switch {
@@ -77,11 +72,6 @@ func (h *history) note(d *draft, backlog bool, now time.Time) {
 	case h.replacing.IsZero():
 		h.replacing = now
 	}
-}
-
-func (h *history) inBacklog(now time.Time) bool {
-	calm := min(max(h.backlogSeen.Sub(h.backlogBegan), shortestCalm), longestCalm)
-	return now.Sub(h.backlogSeen) < calm
 }
 
 func (h *history) collapse(now time.Time) {
@@ -96,7 +86,7 @@ func (h *history) stalled(now time.Time) bool {
 // sample takes in the traffic. It is called once in each samplePeriod, after note.
 func (h *history) sample(d *draft, reports []receivedReport, now time.Time) {
 	var fresh []receivedReport
-	var events, missing float64
+	var events, starved, missing float64
 	for _, r := range reports {
 		rate := r.Traffic.sum()
 		switch {
@@ -105,6 +95,9 @@ func (h *history) sample(d *draft, reports []receivedReport, now time.Time) {
 		case r.age < oldAge:
 			fresh = append(fresh, r)
 			events += rate
+			if r.Starved {
+				starved += rate
+			}
 		}
 	}
 	latest := d.loadOf(fresh)
@@ -112,19 +105,22 @@ func (h *history) sample(d *draft, reports []receivedReport, now time.Time) {
 
 	backlog := now.Sub(h.backlogSeen) < samplePeriod
 	wasAway := !h.sampled.IsZero() && now.Sub(h.sampled) >= silentAge
-	fell := events < h.usual/2 && (backlog || missing > events)
+	fell := events < stallBelow*h.usual && (backlog || missing > events)
 	h.sampled = now
+	h.events = events
 	switch {
-	case wasAway || fell:
+	case wasAway || fell || starved > events/2:
 		h.collapse(now)
-	case h.stalled(now) && (backlog || d.anyOverloaded(latest)):
+	case h.stalled(now) && (backlog || slices.ContainsFunc(d.loads(d.weigh(latest)), d.overloads)):
 		h.catchingUp = now
 	}
 	if h.stalled(now) {
 		h.recent = nil // nothing is learned from it
 		return
 	}
-	h.usual += (events - h.usual) / usualMemory
+	if !backlog && !d.Backlog.lasts() {
+		h.usual += (events - h.usual) / usualMemory
+	}
 	h.notePeak()
 }
 
@@ -177,10 +173,6 @@ func (d *draft) weigh(l load) weights {
 		w[place] = l[id]
 	}
 	return w
-}
-
-func (d *draft) anyOverloaded(l load) bool {
-	return slices.ContainsFunc(d.loads(d.weigh(l)), func(events float64) bool { return events > splitAbove*d.seatEvents() })
 }
 
 // loadOf adds up reports. Events count for their lane, whichever broker their producer has sent them to.

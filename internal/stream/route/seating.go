@@ -22,9 +22,8 @@ type seating struct {
 	// End is the first lane that is newer than the cells.
 	End lane.ID `json:"End,omitempty"`
 	// Measured says that the cut points have followed real traffic, and not only the number of lanes.
-	Measured bool `json:"Measured,omitempty"`
-	// Backlog says that most seats are late, or were just now.
-	Backlog bool `json:"Backlog,omitempty"`
+	Measured bool    `json:"Measured,omitempty"`
+	Backlog  backlog `json:"Backlog,omitzero"`
 
 	// Quiet has the spares that are fit for a seat, best first, and Noisy the others.
 	Quiet []int32 `json:"Quiet,omitempty"`
@@ -52,6 +51,17 @@ type cell struct {
 	Swaps budget `json:"SwapsMs,omitempty"`
 	Split moment `json:"SplitMs,omitempty"`
 }
+
+// A backlog is the latest time in which most seats were late. One that soon returns counts as the same.
+type backlog struct {
+	Began moment `json:"BeganMs"`
+	Ended moment `json:"EndedMs,omitempty"`
+	// Split is when cells were last split during it, and Events the cluster's a second before that.
+	Split  moment `json:"SplitMs,omitempty"`
+	Events int    `json:"Events,omitempty"`
+}
+
+func (b backlog) lasts() bool { return b.Began != 0 && b.Ended == 0 }
 
 // A slowBroker is left out of the routing until it is Back, and remembered for a while after.
 type slowBroker struct {

@@ -101,8 +101,9 @@ func (d *draft) sparesIn(zone string) []Broker {
 
 // quietSpares counts a zone's spares that are not known to be as slow as a slow seat.
 func (d *draft) quietSpares(zone string) (quiet int) {
-	for _, b := range d.sparesIn(zone) {
-		if !slices.Contains(d.Noisy, b.ID) {
+	seated := d.seated()
+	for _, b := range d.byZone[zone] {
+		if _, has := seated[b.ID]; !has && !slices.Contains(d.Noisy, b.ID) {
 			quiet++
 		}
 	}

@@ -40,5 +40,5 @@ func (s *strain) add(load, busy float64, full bool) int {
 
 // Overwhelmed reports whether this broker lacks CPU in a general backlog. No other would do its work better.
 func (r *Router) Overwhelmed() bool {
-	return r.starved.Load() && r.view.Load().seating.Backlog && len(r.Running()) >= fewestOverwhelmed
+	return r.starved.Load() && r.view.Load().seating.Backlog.lasts() && len(r.Running()) >= fewestOverwhelmed
 }
