@@ -1,52 +1,53 @@
+// Package health keeps which nodes an operator has drained, and has the metrics of all that get no work.
+// Packages vitals and crew find the brokers and the compactors that are slow. See docs/formats/health.md.
 package health
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
+	"context"
+	"fmt"
+	"strings"
 
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
+func drainPrefix(role string) string { return "health/" + role + "/drain/" }
+
+// DrainKeys are no hints: nothing could compute them again. They are in order, and have no values.
+var DrainKeys = []catalog.Range{catalog.Prefix(drainPrefix("broker")), catalog.Prefix(drainPrefix("compactor"))}
+
+func decode(role string, items []catalog.Item) (drained map[string]bool) {
+	drained = map[string]bool{}
+	for _, item := range items {
+		drained[strings.TrimPrefix(item.Key, drainPrefix(role))] = true
+	}
+	return drained
+}
+
+// ReadDrained returns the names of a role's drained nodes.
+func ReadDrained(ctx context.Context, from catalog.Reader, role string) (map[string]bool, error) {
+	view, err := from.Read(ctx, catalog.Latest, catalog.Prefix(drainPrefix(role)))
+	if err != nil {
+		return nil, fmt.Errorf("reading which %ss are drained: %w", role, err)
+	}
+	return decode(role, view.Ranges[0]), nil
+}
+
 // Follow returns a mirror that calls onChange with the names of a role's drained nodes.
 func Follow(from catalog.Reader, role string, onChange func(drained map[string]bool)) *catalog.Mirror {
-	k := keys(role)
 	return catalog.NewMirror(from, catalog.MirrorConfig{
-		Range: catalog.Prefix(k.drains()), Hint: true,
-		OnChange: func(items []catalog.Item) { onChange(k.decode(items).Drained) },
+		Range: catalog.Prefix(drainPrefix(role)), Hint: true,
+		OnChange: func(items []catalog.Item) { onChange(decode(role, items)) },
 	})
 }
 
-// DrainedReason is that of a drained node in the metrics.
-const DrainedReason = "drained"
-
-var (
-	avoidedDesc = prometheus.NewDesc("tarn_node_avoided",
-		"1 for each running node that gets no work. The reason is drained, or the signal that it is slow on. Only a few healthy nodes report it.",
-		[]string{"node", "reason"}, nil)
-	shareDesc = prometheus.NewDesc("tarn_node_share_percent",
-		"How much of a healthy node's work this one may have: 0 if it is avoided or drained.", nil, nil)
-)
-
-// A Collector is the metrics of the nodes that get no work.
-type Collector struct {
-	Self string
-	// Share returns this node's, in percent.
-	Share func() int
-	// Reasons returns them by node. All but a few healthy nodes return none: a slow one may not be scraped.
-	Reasons func() map[string]string
-}
-
-// Describe implements prometheus.Collector.
-func (c Collector) Describe(to chan<- *prometheus.Desc) {
-	to <- avoidedDesc
-	to <- shareDesc
-}
-
-// Collect implements prometheus.Collector.
-func (c Collector) Collect(to chan<- prometheus.Metric) {
-	to <- prometheus.MustNewConstMetric(shareDesc, prometheus.GaugeValue, float64(c.Share()))
-	// So that the series exists in a healthy cluster.
-	to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 0, c.Self, "none")
-	for node, reason := range c.Reasons() {
-		to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 1, node, reason)
+// SetDrained takes all work from a node, or lets it have work again. It lasts through restarts.
+func SetDrained(ctx context.Context, c *cluster.Cluster, role, name string, drained bool) error {
+	key := drainPrefix(role) + name
+	op := catalog.Delete(catalog.Key(key))
+	if drained {
+		op = catalog.Put(key, nil)
 	}
+	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{op}})
+	return err
 }

@@ -31,12 +31,12 @@ type limit struct {
 	floor int
 	// A seat without peers looks for a witness from alone on. Zero means never.
 	alone int
-	// From behind on, the seat is taken to have a backlog. Zero means never.
+	// From behind on, a seat is taken to have a backlog, and nobody is slow beside such peers. Zero means never.
 	behind int
 }
 
 var limits = map[Signal]limit{
-	CPU:      {ratio: 2, floor: 40, behind: 250},
+	CPU:      {ratio: 3, floor: 30, behind: 150},
 	Stalls:   {ratio: 3, floor: 40, alone: 60},
 	Upload:   {ratio: 1.25, floor: 80, alone: 250, behind: 1000},
 	Download: {ratio: 1.5, floor: 100},
@@ -97,10 +97,18 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 	}
 
 	peers := filter(others, seat.hasPeer)
+	// Starved processes find every call slow, each by another amount.
+	if usual, _ := usualPeak(others, CPU); usual >= limits[CPU].behind {
+		return Finding{}, isWell
+	}
 	result := isWell
 	for _, signal := range ownSignals {
 		own, limit := seat.Vitals.Delays[signal].LastingMs, limits[signal]
 		usual, known := usualPeak(peers, signal)
+		// Where there are peers, CPU has the stalls in it.
+		if known && (signal == Stalls || limit.behind > 0 && usual >= limit.behind) {
+			continue
+		}
 		// Without a peer anybody will do, but only for a plain delay that the seat's own work does not explain.
 		if !known && limit.alone > 0 && own >= limit.alone && !seat.Vitals.Full {
 			usual, known = usualPeak(others, signal)

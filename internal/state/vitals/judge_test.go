@@ -157,6 +157,19 @@ func TestSeatsThatAreAllOverloadedHaveABacklog(t *testing.T) {
 	})
 }
 
+func TestNobodyIsFoundAmongSeatsThatAreUnevenlyStarved(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 6, 6, func(t *testing.T, f *fleet) {
+		f.afflict(condition{encode: 160 * ms}, 0, 4)
+		f.afflict(condition{encode: 900 * ms, toStore: 300 * ms}, 4, 6)
+		time.Sleep(20 * time.Second)
+		f.wantNobody(t)
+		if found := f.findings(); !found.Backlog || len(found.Slow) > 0 {
+			t.Errorf("found %+v", found)
+		}
+	})
+}
+
 func TestNobodyIsFoundWhenTheStoreOrTheCatalogReturns(t *testing.T) {
 	for _, seats := range []int{1, 3, 6} {
 		t.Run(fmt.Sprint(seats), func(t *testing.T) {
