@@ -37,7 +37,7 @@ type limit struct {
 
 var limits = map[Signal]limit{
 	CPU:      {ratio: 3, floor: 30, behind: 150},
-	Stalls:   {ratio: 3, floor: 40, alone: 60},
+	Stalls:   {ratio: 3, floor: 30, alone: 30},
 	Upload:   {ratio: 1.25, floor: 80, alone: 250, behind: 1000},
 	Download: {ratio: 1.5, floor: 100},
 	Catalog:  {ratio: 2, floor: 80, alone: 100, behind: 500},

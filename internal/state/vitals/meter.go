@@ -113,7 +113,10 @@ func (m *Meter) ShortOfCPU() bool {
 }
 
 // Starved reports whether this process keeps having to wait for a processor.
-func (m *Meter) Starved() bool { return m.Report().Delays[Stalls].LastingMs >= limits[Stalls].alone }
+func (m *Meter) Starved() bool {
+	const starvedMs = 60
+	return m.Report().Delays[Stalls].LastingMs >= starvedMs
+}
 
 // Run measures until ctx ends.
 func (m *Meter) Run(ctx context.Context, from Sources) {
