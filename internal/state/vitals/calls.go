@@ -14,10 +14,11 @@ import (
 // A call is allowed as long again as a small one for each doublingBytes, so that the two can be compared.
 const doublingBytes = 6 << 20
 
-// Worked takes the time that a segment has spent being read and encoded. That must include no wait for another node.
-func (m *Meter) Worked(bytes int, took time.Duration) {
+// TimeWork times the encoding of a segment that has already waited for a processor. Neither may include a wait for another node.
+func (m *Meter) TimeWork(bytes int, waited time.Duration) (done func()) {
 	m.written.Add(int64(bytes))
-	m.work.add(took)
+	began := m.work.begin()
+	return func() { m.work.end(waited + time.Since(began)) }
 }
 
 // RoundTrip takes the time of a ping to a sequencer.

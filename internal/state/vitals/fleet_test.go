@@ -241,19 +241,19 @@ func (b *broker) write() {
 		}
 		b.f.tasks.Go(func() { _, _ = timed.Get(b.f.ctx, segment.Folder+"theirs", objstore.Whole) })
 		b.f.tasks.Go(func() {
-			began := time.Now()
-			_ = b.sleep(b.f.ctx, 4*ms+c.encode)
 			bytes := flushBytes
 			if c.loadPercent > 0 {
 				bytes = flushBytes * c.loadPercent / 100
 			}
-			b.meter.Worked(bytes, time.Since(began))
+			encoded := b.meter.TimeWork(bytes, 0)
+			_ = b.sleep(b.f.ctx, 4*ms+c.encode)
+			encoded()
 			_ = timed.Put(b.f.ctx, segment.Folder+"mine", segmentBytes)
 			if b.id == b.sequencer() {
 				b.callCatalog()
 				return
 			}
-			began = time.Now()
+			began := time.Now()
 			sequencer := b.f.brokers[b.sequencer()]
 			_ = sequencer.sleep(b.f.ctx, ms+c.toPeers+sequencer.condition.Load().toPeers)
 			_ = b.sleep(b.f.ctx, ms)

@@ -261,7 +261,8 @@ func (h *history) add(signal Signal, now time.Time, delay time.Duration) {
 
 func (h *history) readSignals(now time.Time, s stalls) {
 	h.add(Stalls, now, stallsMet*s.wait)
-	h.add(CPU, now, stallsMet*s.wait+h.work.lap(now).median)
+	work := h.work.lap(now)
+	h.add(CPU, now, stallsMet*s.wait+max(work.median, work.stuck))
 
 	uploaded := h.readStore(Upload, now, h.uploads.lap(now), hungUploads)
 	downloaded := h.readStore(Download, now, h.downloads.lap(now), hungDownloads)

@@ -44,7 +44,7 @@ type Vitals struct {
 type Signal string
 
 const (
-	// CPU is a request's time in the broker's own hands: its Stalls, and the work of reading and encoding.
+	// CPU is a request's time in the broker's own hands: its Stalls, and the work of encoding.
 	CPU Signal = "cpu"
 	// Stalls is the part of CPU in which the process did not run. Unlike the rest, it needs no traffic.
 	Stalls Signal = "pauses"
