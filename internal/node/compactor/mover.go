@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/crew"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/fold"
@@ -65,8 +66,15 @@ func (w *wish) hasLasted(d *duties, reason bool, wait time.Duration) bool {
 
 func newMover(roster *roster, bands *bands, store objstore.Store, logger *slog.Logger, reg prometheus.Registerer) *mover {
 	auto := promauto.With(reg)
-	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tarn_compactor_share", Help: "The part of a healthy compactor's work that this one asks for. It falls when others take its overdue bands."},
-		func() float64 { return float64(bands.standing.share()) / crew.FullShare })
+	share := func() int {
+		if roster.isDrained() {
+			return 0
+		}
+		return bands.standing.share()
+	}
+	if reg != nil {
+		reg.MustRegister(health.Collector{Self: roster.name, Share: share, Reasons: roster.avoided})
+	}
 	return &mover{
 		roster: roster, bands: bands, store: store, logger: logger,
 		moves: auto.NewCounterVec(prometheus.CounterOpts{

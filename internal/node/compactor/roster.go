@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/crew"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -39,9 +40,6 @@ const (
 	weightChange = 1.25
 )
 
-// drainKeys has a key for each compactor that an operator has drained.
-var drainKeys = health.DrainKeys[1]
-
 // A roster is this compactor's view of who does what.
 type roster struct {
 	name    string
@@ -52,7 +50,7 @@ type roster struct {
 
 	mu      sync.Mutex
 	members []string
-	drained []string
+	drained map[string]bool
 	reports map[string]storedReport
 	plan    crew.Plan
 	planned catalog.Revision
@@ -77,29 +75,24 @@ type duties struct {
 
 func newRoster(name string, cat catalog.Reader, c *cluster.Cluster, topics *topic.Registry) *roster {
 	r := &roster{name: name, cluster: c, topics: topics, changed: make(chan struct{}, 1)}
+	change := func(apply func()) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		apply()
+		r.set = nil
+		wake.Notify(r.changed)
+	}
 	follow := func(keys catalog.Range, set func([]catalog.Item)) {
-		observe := func(items []catalog.Item) {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			set(items)
-			r.set = nil
-			wake.Notify(r.changed)
-		}
+		observe := func(items []catalog.Item) { change(func() { set(items) }) }
 		r.mirrors = append(r.mirrors, catalog.NewMirror(cat, catalog.MirrorConfig{Range: keys, Hint: true, OnChange: observe}))
 	}
-	follow(catalog.Prefix(MemberPrefix), func(items []catalog.Item) { r.members = namesOf(items, MemberPrefix) })
-	follow(drainKeys, func(items []catalog.Item) { r.drained = namesOf(items, drainKeys.Start) })
+	setDrained := func(drained map[string]bool) { change(func() { r.drained = drained }) }
+	r.mirrors = append(r.mirrors, health.Follow(cat, string(nodestats.Compactor), setDrained))
+	follow(catalog.Prefix(MemberPrefix), r.setMembers)
 	follow(catalog.Prefix(crew.Prefix), r.setCrew)
 	follow(catalog.Prefix(weightPrefix), r.setWeights)
 	follow(catalog.Prefix(index.PausePrefix), r.setPaused)
 	return r
-}
-
-func namesOf(items []catalog.Item, prefix string) (names []string) {
-	for _, item := range items {
-		names = append(names, strings.TrimPrefix(item.Key, prefix))
-	}
-	return names
 }
 
 // Await reads the roster for the first time. It fails only if ctx ends.
@@ -119,6 +112,13 @@ func (r *roster) Run(ctx context.Context) {
 		wg.Go(func() { mirror.Run(ctx) })
 	}
 	wg.Wait()
+}
+
+func (r *roster) setMembers(items []catalog.Item) {
+	r.members = nil
+	for _, item := range items {
+		r.members = append(r.members, strings.TrimPrefix(item.Key, MemberPrefix))
+	}
 }
 
 // setCrew decodes only what has changed.
@@ -186,7 +186,7 @@ func (r *roster) duties() *duties {
 func (r *roster) working() map[string]crew.Report {
 	names := r.members
 	for _, unfit := range []func(string) bool{
-		func(name string) bool { return slices.Contains(r.drained, name) },
+		func(name string) bool { return r.drained[name] },
 		func(name string) bool { return r.reports[name].value == nil },
 	} {
 		if fit := slices.DeleteFunc(slices.Clone(names), unfit); len(fit) > 0 {
@@ -221,6 +221,33 @@ func (r *roster) departed() []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.reports)), func(name string) bool { return slices.Contains(r.members, name) })
+}
+
+// avoided returns why each member that gets no work gets none. Only a few of the fittest tell.
+func (r *roster) avoided() map[string]string {
+	const tellers = 3
+	d := r.duties()
+	if !slices.Contains(d.fittest[:min(len(d.fittest), tellers)], r.name) {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	reasons := map[string]string{}
+	for _, name := range r.members {
+		switch report := r.reports[name]; {
+		case r.drained[name]:
+			reasons[name] = health.DrainedReason
+		case report.value != nil && report.Share == 0:
+			reasons[name] = "fold"
+		}
+	}
+	return reasons
+}
+
+func (r *roster) isDrained() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.drained[r.name]
 }
 
 // OwnsBand reports whether this compactor should fold and merge a band.
