@@ -118,6 +118,9 @@ func (f *file) reset() {
 	clear(f.stats)
 	f.cells, f.placed, f.checksum = 0, 0, 0
 	f.survey = survey{placer: placer{rows: f.survey.placer.rows}}
+	if f.err != nil {
+		clear(f.habits) // one of them may be what was spoiled
+	}
 	f.err = nil
 }
 
