@@ -5,25 +5,37 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-// replayRun is how many neighbouring lanes are replayed by the same spare. They
-// share table files, whose footers and pages would otherwise be read twice.
-const replayRun = 4
+// Neighbouring partitions are replayed by the same spare. They share table files, whose footers and pages would
+// otherwise be read twice. But a topic is cut into replayRuns, since one of few partitions may be very busy.
+const (
+	minReplayRun, maxReplayRun = 4, 4 * lane.Slots
+	replayRuns                 = 8
+)
 
-// Replayer returns the spare that should serve a lane's old events, if there is one.
-func (t *Table) Replayer(id lane.ID) (_ Broker, ok bool) {
+// Replayer returns the spare that should serve a partition's old events, if there is one.
+func (t *Table) Replayer(of *topic.Topic, partition int32) (_ Broker, ok bool) {
+	run := min(max(of.Partitions/replayRuns, minReplayRun), maxReplayRun)
+	id, slot := of.Place(partition - partition%run)
 	replayers := t.replayers()
-	return highest(replayers, uint64(id/replayRun)), len(replayers) > 0
+	return highest(replayers, uint64(id)*lane.Slots+uint64(slot)), len(replayers) > 0
 }
 
-// findReplayers returns the spares. It leaves out those beside a writer, unless that is all of them.
+// findReplayers returns the spares. It leaves out those beside a writer, and then the noisy, unless that is all of them.
 func (t *Table) findReplayers() []Broker {
-	if apart := slices.DeleteFunc(slices.Clone(t.Spares()), t.BesideAWriter); len(apart) > 0 {
-		return apart
+	replayers := t.Spares()
+	for _, unfit := range []func(Broker) bool{t.BesideAWriter, t.IsNoisy} {
+		if fit := slices.DeleteFunc(slices.Clone(replayers), unfit); len(fit) > 0 {
+			replayers = fit
+		}
 	}
-	return t.Spares()
+	return replayers
 }
+
+// IsNoisy reports whether b is a spare that stalls, or whose machine does.
+func (t *Table) IsNoisy(b Broker) bool { return slices.Contains(t.cells.Noisy, b.ID) }
 
 // BesideAWriter reports whether b shares its machine's network with another broker that
 // has a seat. Brokers that advertise a loopback address use no network.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
 func TestReplaysGoToHealthySparesAwayFromWriters(t *testing.T) {
@@ -17,15 +15,30 @@ func TestReplaysGoToHealthySparesAwayFromWriters(t *testing.T) {
 	f.run(fleetPeak, 5*time.Second)
 
 	used := map[int32]bool{}
-	for id := range lane.ID(1000) {
-		b, ok := f.table.InZone("b").Replayer(id)
-		if !ok || b.Zone != "b" || b.ID == slow.ID || f.table.Writes(b.ID) || f.table.BesideAWriter(b) {
-			t.Fatalf("lane %d is replayed by %+v (%v)", id, b, ok)
+	for _, of := range f.topics.All() {
+		for partition := range of.Partitions {
+			b, ok := f.table.InZone("b").Replayer(of, partition)
+			if !ok || b.Zone != "b" || b.ID == slow.ID || f.table.Writes(b.ID) || f.table.BesideAWriter(b) {
+				t.Fatalf("partition %d of %s is replayed by %+v (%v)", partition, of.Name, b, ok)
+			}
+			used[b.ID] = true
 		}
-		used[b.ID] = true
 	}
 	if len(used) < 20 {
 		t.Errorf("only %d spares replay", len(used))
+	}
+}
+
+func TestATopicOfOneLaneIsReplayedBySeveralSpares(t *testing.T) {
+	topics, members := smallTopics(t, 16), brokers(30)
+	table := newTable(&view{members: members, capacity: SeatEvents}, members, topics)
+	used := map[int32]int{}
+	for partition := range int32(16) {
+		b, _ := table.Replayer(topics.All()[0], partition)
+		used[b.ID]++
+	}
+	if len(used) < 3 || len(used) > 16/minReplayRun {
+		t.Errorf("the spares have %v partitions", used)
 	}
 }
 
@@ -37,7 +50,7 @@ func TestSparesOnOneMachineShareANetworkUnlessItIsLoopback(t *testing.T) {
 			members[i].Host = host
 		}
 		table := newTable(&view{members: members, capacity: SeatEvents}, members, topics)
-		if b, ok := table.Replayer(0); !ok || table.BesideAWriter(b) != shared {
+		if b, ok := table.Replayer(topics.All()[0], 0); !ok || table.BesideAWriter(b) != shared {
 			t.Errorf("on %s the replayer is %+v (%v), and beside a writer: %v", host, b, ok, !shared)
 		}
 	}
