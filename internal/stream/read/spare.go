@@ -37,6 +37,8 @@ const (
 	// lateProbes in a row cut the rate. The next cut waits for cutRest, in which loads under way end.
 	lateProbes = 2
 	cutRest    = 200 * time.Millisecond
+	// A probe that is later than that has met a link which is far too narrow.
+	steepShrinkage = 0.1
 )
 
 // A queueGauge turns the times of probes into changes of the rate.
@@ -66,14 +68,17 @@ func (g *queueGauge) answered(took time.Duration) {
 }
 
 // judge returns what to multiply the rate by. hindered says that the rate has held something back since the last call.
-func (g *queueGauge) judge(late, hindered bool, now time.Time) float64 {
-	if late {
+func (g *queueGauge) judge(lateBy time.Duration, hindered bool, now time.Time) float64 {
+	if lateBy > 0 {
 		g.late++
 		if g.late < lateProbes || now.Sub(g.cutAt) < cutRest {
 			return 1
 		}
 		g.cutAt = now
 		g.cautious = calmProbes
+		if lateBy > cutRest {
+			return steepShrinkage
+		}
 		return shrinkage
 	}
 	g.late = 0
@@ -132,8 +137,8 @@ func (r *Reader) probeWhileHindered(ctx context.Context, gauge *queueGauge) {
 			hinderedAt = time.Now()
 		default:
 		}
-		if late := took > limit; late || answer == nil {
-			r.spareRate.Set(r.pace.scale(gauge.judge(late, hindered, time.Now()), time.Now()))
+		if took > limit || answer == nil {
+			r.spareRate.Set(r.pace.scale(gauge.judge(took-limit, hindered, time.Now()), time.Now()))
 		}
 	}
 }

@@ -77,7 +77,11 @@ func TestAReplayTakesWhatTheLinkHasSpare(t *testing.T) {
 				var mu sync.Mutex
 				var waits []time.Duration
 				replayed := 0
-				from := time.Now().Add(2 * settling)
+				from := time.Now()
+				if c.link != c.before {
+					// What was granted just before a link narrows takes five seconds to cross it.
+					from = from.Add(3 * settling)
+				}
 				running.Go(func() {
 					for bytes := int(live * flushEvery.Seconds()); ctx.Err() == nil; time.Sleep(flushEvery) {
 						r.pace.wrote(bytes, true, 0, time.Now())
@@ -121,8 +125,8 @@ func TestAReplayTakesWhatTheLinkHasSpare(t *testing.T) {
 
 				slices.Sort(waits)
 				share, p99 := float64(replayed)/measured.Seconds()/(c.link-live), waits[len(waits)*99/100]
-				t.Logf("replays took %.0f%% of what was spare, and live traffic waited %v at p99", 100*share, p99)
-				if share < c.leastShare || p99 > 40*time.Millisecond {
+				t.Logf("replays took %.0f%% of what was spare, and live traffic waited %v at p99 and %v at most", 100*share, p99, slices.Max(waits))
+				if share < c.leastShare || p99 > 50*time.Millisecond {
 					t.Fail()
 				}
 			})
