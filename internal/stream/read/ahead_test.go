@@ -45,7 +45,7 @@ func (h history) write(w *tabletest.World) *topic.Topic {
 	w.Values = func() (values [][]byte) {
 		for range h.eventsInFile {
 			value := make([]byte, h.eventBytes)
-			random.Read(value[:h.eventBytes/5])
+			_, _ = random.Read(value[:h.eventBytes/5])
 			binary.BigEndian.PutUint32(value[h.eventBytes-4:], uint32(len(values)))
 			values = append(values, value)
 		}
