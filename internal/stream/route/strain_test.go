@@ -26,3 +26,28 @@ func TestAStrainedSeatsEventsCountForMore(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAStarvedBrokerOfALargeClusterWithABacklogIsOverwhelmed(t *testing.T) {
+	for name, c := range map[string]struct {
+		brokers          int
+		starved, backlog bool
+		want             bool
+	}{
+		"all three":       {fewestOverwhelmed, true, true, true},
+		"no backlog":      {fewestOverwhelmed, true, false, false},
+		"not starved":     {fewestOverwhelmed, false, true, false},
+		"a small cluster": {fewestOverwhelmed - 1, true, true, false},
+	} {
+		var r Router
+		var v view
+		if c.backlog {
+			v.seating.Backlog.Began = 1
+		}
+		r.view.Store(&v)
+		r.news.Store(&news{running: brokers(c.brokers)})
+		r.starved.Store(c.starved)
+		if r.Overwhelmed() != c.want {
+			t.Errorf("%s: overwhelmed is %v", name, !c.want)
+		}
+	}
+}
