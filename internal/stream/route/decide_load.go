@@ -14,6 +14,8 @@ const (
 	// A cell is split above splitAbove, and two are merged if they have mergeBelow together. So a steady load changes nothing.
 	splitAbove = 1.3
 	mergeBelow = 1.0
+	// Above surgeAbove a seat is late, or soon will be.
+	surgeAbove = 1.6
 	// shiftAbove is the least load for which a cut point is shifted.
 	shiftAbove = 0.5
 	// The cells are first evened out when their mean load reaches measureAbove. With less, even the heaviest has room.
@@ -27,7 +29,9 @@ const (
 	lopsided = 1.5
 
 	// splitRest lets the clients follow a split, and send what they held back, before its cells are measured again.
-	splitRest  = 10 * time.Second
+	splitRest = 10 * time.Second
+	// swapEcho is how long the samples show a swap more than they show the demand.
+	swapEcho   = 5 * time.Second
 	evenRest   = time.Minute
 	adjustRest = 10 * time.Minute
 )
@@ -37,10 +41,15 @@ func (d *draft) overloads(events float64) bool { return events > splitAbove*d.se
 
 // evenOutFirst follows the first real traffic at once. Until then cells have equal numbers of lanes, whose loads may differ tenfold.
 func (d *draft) evenOutFirst(o observation) []string {
-	w, loads := o.history.lasting(d, keptSamples-1)
+	w, loads := o.history.lasting(d, firstSamples)
 	total := weights(loads).of(stretch{0, len(loads)}) / d.seatEvents()
 	if d.Measured || total <= measureAbove*float64(len(d.Cells)) || d.Evened.within(splitRest, o.now) {
 		return nil
+	}
+	for _, slow := range d.Slow {
+		if slow.Since.within(swapEcho, o.now) {
+			return nil
+		}
 	}
 	// Seats that are behind take what they can, and not what is sent. So they are measured again afterwards.
 	d.Measured = !d.Backlog.lasts()
@@ -56,7 +65,10 @@ func (d *draft) evenOutFirst(o observation) []string {
 
 // evenOut moves every cut point, if that relieves the heaviest cell.
 func (d *draft) evenOut(w weights, count int, now time.Time) []string {
-	if d.heaviestPiece(d.everyLane(), w, count) > (1-leastGain)*slices.Max(d.loads(w)) {
+	before, after := slices.Max(d.loads(w)), d.heaviestPiece(d.everyLane(), w, count)
+	// It is worth less if it saves splits, whose further seats would stay.
+	savesSplits := d.overloads(before) && !d.overloads(after) && after <= (1-leastGain/2)*before
+	if after > (1-leastGain)*before && !savesSplits {
 		return nil
 	}
 	d.recut(0, len(d.Cells), w, count)
@@ -71,7 +83,7 @@ func (d *draft) relieve(o observation) []string {
 		if moves := d.splitOverloaded(o); len(moves) > 0 {
 			return moves
 		}
-		w, loads := o.history.lasting(d, keptSamples)
+		w, loads := o.history.demand(d)
 		if slices.ContainsFunc(loads, d.overloads) && len(d.Cells) >= d.mostCells() && !d.Evened.within(evenRest, o.now) {
 			return d.evenOut(w, len(d.Cells), o.now)
 		}
@@ -95,7 +107,7 @@ func (d *draft) relieve(o observation) []string {
 // splitOverloaded begins with the heaviest cell, since the spares may run out.
 func (d *draft) splitOverloaded(o observation) (moves []string) {
 	for {
-		w, loads := o.history.lasting(d, keptSamples)
+		w, loads := o.history.demand(d)
 		if !slices.ContainsFunc(loads, d.overloads) {
 			return moves
 		}
@@ -158,7 +170,7 @@ func (d *draft) reshapeIdle(o observation) []string {
 	if d.Measured || d.Backlog.lasts() || len(d.Cells) == 0 || len(o.history.recent) == 0 {
 		return nil
 	}
-	for _, l := range o.history.recent {
+	for _, l := range o.history.recent[max(0, len(o.history.recent)-surgeSamples):] {
 		if d.weigh(l).of(d.everyLane()) >= idleBelow*d.seatEvents() {
 			return nil
 		}

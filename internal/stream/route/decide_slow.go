@@ -44,7 +44,7 @@ func (d *draft) swapSlow(o observation) (moves []string) {
 		slow := d.brokers[at]
 		cellBudget, cellMay := d.Cells[i].Swaps.spend(swapPeriod, cellSwaps, o.now)
 		clusterBudget, clusterMay := d.Swaps.spend(swapPeriod/time.Duration(clusterSwaps), clusterSwaps, o.now)
-		if !(cellMay || paid[i]) || !clusterMay || !d.isBetterWithout(slow, i, o) {
+		if !(cellMay || paid[i]) || !clusterMay || !d.isBetterWithout(slow, o) {
 			continue
 		}
 		if !paid[i] {
@@ -61,21 +61,18 @@ func (d *draft) swapSlow(o observation) (moves []string) {
 }
 
 // isBetterWithout reports whether the lanes of a slow seat have a better place to go.
-func (d *draft) isBetterWithout(slow Broker, cell int, o observation) bool {
-	w, loads := o.history.lasting(d, keptSamples-1)
-	if d.piecesFor(cell, loads[cell], w, d.roomForCells()) > 1 {
-		return false // any broker would be slow with that load, and the cell is about to be split
-	}
+func (d *draft) isBetterWithout(slow Broker, o observation) bool {
 	if len(d.sparesIn(slow.Zone)) > 0 {
 		return d.quietSpares(slow.Zone) > 0
 	}
 	// The zone's other seats would share its lanes, or else its mates take its clients.
+	w, _ := o.history.lasting(d, firstSamples)
 	others, load := len(d.byZone[slow.Zone])-1, w.of(d.everyLane())
 	if others == 0 {
 		others = len(d.brokers) - 1
 		load *= float64(len(d.byZone))
 	}
-	return others > 0 && !d.overloads(load/float64(others))
+	return others > 0 && load/float64(others) <= surgeAbove*d.seatEvents()
 }
 
 // passSequencing has a well mate sequence the cell of a slow sequencer. It is

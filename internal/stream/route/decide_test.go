@@ -88,12 +88,39 @@ func TestASurgeOnFewPartitionsSplitsTheirCellInSeconds(t *testing.T) {
 	if moves := f.run(fleetPeak, 2*time.Minute); moves > 3 || moves != f.moves[moveSplit] {
 		t.Errorf("afterwards, the moves were %v", f.moves)
 	}
-	f.wantShape("in the surge", 15, 18, splitAbove*SeatEvents)
+	f.wantShape("in the surge", 15, 18, 1.1*splitAbove*SeatEvents) // a hot lane has that much noise
 	for _, id := range f.table.Lanes() {
 		if before.cells.cellOf(id) != 6 && f.table.InZone("a").Lane(id) != before.InZone("a").Lane(id) {
 			t.Fatalf("lane %d of another cell has moved", id)
 		}
 	}
+}
+
+func TestABurstThatTheSeatsHaveRoomForSplitsNothing(t *testing.T) {
+	t.Parallel()
+	f := newWarmFleet(t, threeZones...)
+	f.wantStill("in the burst", 1.35*fleetPeak, 8*time.Second)
+	f.wantStill("after it", fleetPeak, 20*time.Second)
+	if f.run(1.35*fleetPeak, 12*time.Second); f.moves[moveSplit] == 0 {
+		t.Error("no cell is split when it lasts")
+	}
+}
+
+func TestAColdClusterWithSlowMachinesSwapsAtOnceAndThenEvensOut(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, threeZones...)
+	for id := range f.shares {
+		f.shares[id] = map[bool]float64{true: 1.4, false: 0.73}[id < 400] / 1000
+	}
+	f.run(fleetPeak, time.Second)
+	f.slow = machineOf(f.seat(0, "a"), f.seat(3, "b"), f.seat(8, "c"))
+	if f.run(fleetPeak, time.Second); f.moves[moveSwap] != 3 {
+		t.Errorf("in the first second, the moves were %v", f.moves)
+	}
+	if moves := f.run(fleetPeak, time.Minute); moves != 1 || f.moves[moveEven] != 1 {
+		t.Errorf("afterwards, the moves were %v", f.moves)
+	}
+	f.wantShape("in the end", 13, 13, 1.2*SeatEvents)
 }
 
 func TestOneHotLaneGetsOneSeatInEachZoneAndNoMore(t *testing.T) {

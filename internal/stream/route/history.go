@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// keptSamples is how many seconds a load must last to split a cell. Fewer may be only what producers had held back.
-	keptSamples = 3
+	// A load must last for so many samples to be evened out at first, to count as a surge, and
+	// to count if it is less than one. Anything shorter may be only what producers had held back.
+	firstSamples, surgeSamples, keptSamples = 2, 3, 10
 	// peakHalfLife is how slowly a lane's peak is forgotten, so that cells are sized for the peak of a day.
 	peakHalfLife = 6 * time.Hour
 	// usualMemory is how many samples the usual traffic is the mean of.
@@ -136,11 +137,12 @@ func (h *history) notePeak() {
 			delete(h.peak, id) // so deleted lanes go too
 		}
 	}
-	if len(h.recent) < keptSamples {
+	if len(h.recent) < surgeSamples {
 		return
 	}
-	for id, lasting := range h.recent[0] {
-		for _, later := range h.recent[1:] {
+	last := h.recent[len(h.recent)-surgeSamples:]
+	for id, lasting := range last[0] {
+		for _, later := range last[1:] {
 			lasting = min(lasting, later[id])
 		}
 		h.peak[id] = max(h.peak[id], lasting)
@@ -162,6 +164,21 @@ func (h *history) lasting(d *draft, samples int) (mean weights, cells []float64)
 			if n == 0 || events < cells[i] {
 				cells[i] = events
 			}
+		}
+	}
+	return mean, cells
+}
+
+// demand is lasting, over few samples for a cell with a surge and over many for the others, which have the room to wait.
+func (h *history) demand(d *draft) (mean weights, cells []float64) {
+	mean, cells = h.lasting(d, surgeSamples)
+	if !slices.ContainsFunc(cells, d.overloads) {
+		return mean, cells
+	}
+	_, longer := h.lasting(d, keptSamples)
+	for i, events := range cells {
+		if events <= surgeAbove*d.seatEvents() {
+			cells[i] = longer[i]
 		}
 	}
 	return mean, cells

@@ -15,7 +15,7 @@ const (
 	// mostCost bounds what an event counts for by that. Beyond it the work is hardly the events'.
 	mostCost = 8
 	// fullStrain is what a seat counts as having while producers mostly wait for it. It halves the cell.
-	fullStrain = 1.5
+	fullStrain = 1.75
 
 	// A broker counts as starved until fedTime after it last was.
 	fedTime = 10 * time.Second
