@@ -33,8 +33,11 @@ var faults = map[string]struct {
 
 func TestSlowSeatsAreFoundInTimeAndTheirMatesAreNot(t *testing.T) {
 	for name, fault := range faults {
-		for _, size := range []struct{ seats, slow int }{{2, 1}, {3, 1}, {3, 2}, {6, 2}, {15, 4}} {
+		for _, size := range []struct{ seats, slow int }{{2, 1}, {3, 1}, {3, 2}, {6, 2}, {40, 10}} {
 			t.Run(fmt.Sprintf("%s/%d of %d", name, size.slow, size.seats), func(t *testing.T) {
+				if size.seats > 2*cellSeats {
+					tier.Slow(t)
+				}
 				t.Parallel()
 				withFleet(t, size.seats, 4, func(t *testing.T, f *fleet) {
 					f.afflict(fault.condition, 0, size.slow)
@@ -195,6 +198,35 @@ func TestASeatThatStaysSlowAfterTheOthersRecoverIsFound(t *testing.T) {
 		f.afflict(condition{}, 1, 5)
 		time.Sleep(15 * time.Second)
 		f.wantFound(t, 0, 1, Upload)
+	})
+}
+
+func TestASeatThatStaysSlowAfterAnOutageIsFound(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 3, 2, func(t *testing.T, f *fleet) {
+		hang(&f.storeBack, 12*time.Second)
+		f.afflict(condition{toStore: 600 * ms}, 0, 1)
+		time.Sleep(10 * time.Second)
+		f.wantFound(t, 0, 1, Upload)
+	})
+}
+
+func TestABrokerIsStarvedByLastingStallsAndNotByOnePause(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 1, 0, func(t *testing.T, f *fleet) {
+		meter := f.brokers[0].meter
+		hang(&f.brokers[0].wakes, 3*time.Second)
+		for range 20 {
+			time.Sleep(100 * ms)
+			if meter.Starved() {
+				t.Fatal("one pause has starved it")
+			}
+		}
+		f.afflict(condition{pause: 400 * ms, between: 100 * ms}, 0, 1)
+		time.Sleep(3 * time.Second)
+		if !meter.Starved() || meter.Lost() < 0.5 {
+			t.Errorf("starved: %v, with %.2f of its time lost", meter.Starved(), meter.Lost())
+		}
 	})
 }
 
