@@ -11,7 +11,7 @@
 //   - Its lasting delay is compared with their worst of the last seconds. What slows everybody shows
 //     sooner in the second figure, and stays longer, so nobody stands out as it begins or ends.
 //
-// See journal/slow-seats.md.
+// See journal/vitals.md.
 package vitals
 
 import (
