@@ -20,7 +20,7 @@ const (
 	// lightLoadKB is too little work to explain a delay.
 	lightLoadKB = 1000
 	// A peer has at least peerShare of a seat's load, or fullPeerShare if the seat is full.
-	peerShare, fullPeerShare = 0.5, 0.9
+	peerShare, fullPeerShare = 0.5, 0.95
 )
 
 // A limit says how much of a signal is too much, in milliseconds.

@@ -17,8 +17,11 @@ const (
 	lookEvery = 250 * time.Millisecond
 	// reportEvery is how often a working seat reports while nothing changes.
 	reportEvery = time.Second
-	// These are the mean times between two timers, whose lateness shows stalls.
-	workingTick, idleTick = 25 * time.Millisecond, 100 * time.Millisecond
+	// alertTick is the mean time between two timers, whose lateness shows stalls. An idle broker has
+	// only one or two in each look, since waking is most of what it costs, until one is alarmingLateness late.
+	alertTick        = 25 * time.Millisecond
+	alarmingLateness = 15 * time.Millisecond
+	alarmTime        = 2 * time.Second
 )
 
 // Sources are what a Meter asks. All but Store may be nil.
@@ -97,17 +100,17 @@ func (m *Meter) Run(ctx context.Context, from Sources) {
 
 	h := history{Meter: m, from: from, signals: map[Signal]series{}, clients: map[string]series{}}
 	var reported Vitals
-	var reportedAt time.Time
+	var reportedAt, alarmedAt time.Time
 	for {
-		tick := idleTick
-		if m.seated.Load() && h.hasTraffic(time.Now()) {
-			tick = workingTick
-		}
-		stalls, err := m.watchStalls(ctx, tick)
+		alert := m.Report().Working || m.measuring.Load() || time.Since(alarmedAt) < alarmTime
+		stalls, err := m.watchStalls(ctx, alert)
 		if err != nil {
 			return
 		}
 		now := time.Now()
+		if stalls.longest >= alarmingLateness {
+			alarmedAt = now
+		}
 		latest := h.look(now, stalls)
 		m.latest.Store(latest)
 
@@ -148,17 +151,20 @@ func (d Delay) differsFrom(old Delay, l limit) bool {
 
 // stalls are how late the timers of one look were.
 type stalls struct {
-	span, late time.Duration
+	span, late, longest time.Duration
 	// wait is how long something that arrived at a random moment waited for the process to run again.
 	// That is the time in the socket, of which a request itself shows nothing.
 	wait time.Duration
 }
 
 // watchStalls sleeps for one look. The timers vary, so that they do not fall in step with a CPU quota.
-func (m *Meter) watchStalls(ctx context.Context, tick time.Duration) (s stalls, _ error) {
+func (m *Meter) watchStalls(ctx context.Context, alert bool) (s stalls, _ error) {
 	var squares float64
 	for s.span < lookEvery {
-		sleep := min(tick/2+m.upTo(tick), lookEvery-s.span)
+		sleep := lookEvery/2 + m.upTo(lookEvery)
+		if alert {
+			sleep = min(alertTick/2+m.upTo(alertTick), lookEvery-s.span)
+		}
 		began := time.Now()
 		if err := m.sleep(ctx, sleep); err != nil {
 			return s, err
@@ -167,6 +173,7 @@ func (m *Meter) watchStalls(ctx context.Context, tick time.Duration) (s stalls, 
 		late := took - sleep
 		s.span += took
 		s.late += late
+		s.longest = max(s.longest, late)
 		squares += float64(late) * float64(late)
 	}
 	// An arrival meets a stall in proportion to its length, and then waits for half of it.
