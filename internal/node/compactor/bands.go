@@ -59,10 +59,10 @@ type stint struct {
 	movedAt  time.Time // zero until the band has moved, which is final
 }
 
-func newBands(roster *roster, folder *fold.Folder, committer *commit.Committer, reg prometheus.Registerer) *bands {
+func newBands(roster *roster, standing *standing, folder *fold.Folder, committer *commit.Committer, reg prometheus.Registerer) *bands {
 	auto := promauto.With(reg)
 	return &bands{
-		roster: roster, folder: folder, committer: committer, standing: newStanding(roster.name, roster.duties()),
+		roster: roster, folder: folder, committer: committer, standing: standing,
 		reported: make(chan struct{}, 1), stints: map[index.Band]*stint{},
 		owned: auto.NewGauge(prometheus.GaugeOpts{Name: "tarn_compactor_bands", Help: "Bands that this compactor folds."}),
 		late:  auto.NewGauge(prometheus.GaugeOpts{Name: "tarn_compactor_bands_behind", Help: "Bands that are folded without a rest."}),

@@ -169,6 +169,30 @@ func TestOneSlowCompactorAfterAnotherKeepsNoTableFromItsTarget(t *testing.T) {
 	}
 }
 
+// Rounds take about as long as at the peak on one core. A late file would then often just miss a commit.
+func TestATableWhoseRoundsAreLongKeepsItsTargetAtATakeover(t *testing.T) {
+	tier.Slow(t)
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			play(t, seed, func(s *scene) {
+				busy := s.busy(6)
+				nodes := map[string]*node{}
+				for i := range 6 {
+					name := fmt.Sprint("c", i)
+					nodes[name] = s.start(name, func(cfg *Config) { cfg.Store = slowBlocks{cfg.Store, 1200 * time.Millisecond} })
+				}
+				s.flow(20*time.Second+time.Duration(seed)*2*time.Second, busy...)
+				slownesses["store"](nodes[s.plan()[3].Owner])
+				worst := s.worstLag(20*time.Second, busy)
+				s.t.Logf("the table was %v behind at most", worst)
+				if worst > targetLag {
+					s.t.Fail()
+				}
+			})
+		})
+	}
+}
+
 func TestACompactorThatStaysSlowGetsNoWorkUntilItRecovers(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		topics := s.mixed(nil)

@@ -1,11 +1,13 @@
 package compactor
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/crew"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
 const (
@@ -100,6 +102,15 @@ func (s *standing) rise() {
 		s.raisedAt = time.Now()
 		s.riseAt = s.raisedAt.Add(stepEvery)
 	}
+}
+
+// isLate reports whether a band is overdue, or has been taken so lately that its new owner is at the first round.
+func (s *standing) isLate(band index.Band) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	times := s.takes[band]
+	justTaken := len(times) > 0 && time.Since(times[len(times)-1]) < fold.Overdue
+	return justTaken || slices.Contains(s.last.Members[s.last.owners[band]].Overdue, band)
 }
 
 func (s *standing) isSpent(band index.Band) bool {
