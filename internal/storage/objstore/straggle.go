@@ -34,6 +34,19 @@ func Impatient(ctx context.Context, patience time.Duration) context.Context {
 	return context.WithValue(ctx, patienceKey{}, patience)
 }
 
+// maxNames is how many Renaming tries.
+const maxNames = 6
+
+// Renaming calls write again for as long as it straggles, a few times at most. Each time it must take new names.
+func Renaming(write func() error) (err error) {
+	for range maxNames {
+		if err = write(); !errors.Is(err, ErrStraggling) {
+			break
+		}
+	}
+	return err
+}
+
 // stragglers tells calls that hang from a store that is slow.
 type stragglers struct {
 	store Store
