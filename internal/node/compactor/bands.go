@@ -27,6 +27,8 @@ const (
 	lookEvery = 200 * time.Millisecond
 	// measureFor spans several rounds even of tables that are folded seldom.
 	measureFor = 12 * fold.Period
+	// measureIdleFor is for a band that has no weight yet, so that a cold cluster is soon even.
+	measureIdleFor = 4 * fold.Period
 	// maxOverstay bounds how long a round goes on after its band has moved.
 	maxOverstay = time.Minute
 	// writeTimeout bounds each write of a report or a plan. A report that has not shown up is written again after as long.
@@ -78,6 +80,7 @@ func (b *bands) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { b.keepReporting(ctx) })
 	b.updateReport(b.roster.duties())
+	began := time.Now()
 	tick := time.NewTicker(lookEvery)
 	defer tick.Stop()
 	for {
@@ -92,6 +95,8 @@ func (b *bands) Run(ctx context.Context) {
 		for _, band := range b.startable(d) {
 			ctx, stop := context.WithCancel(ctx)
 			s := &stint{stop: stop, since: time.Now()}
+			s.progress.Warm = time.Since(began) > fold.Period && !b.Behind()
+			s.progress.Rival.Store(b.roster.heldByAnother(band))
 			b.stints[band] = s
 			wg.Go(func() { b.folder.Run(ctx, band, &s.progress) })
 			for _, t := range b.roster.topics.Current().All() {
@@ -143,7 +148,8 @@ func (b *bands) startable(d *duties) (ready []index.Band) {
 		if !known {
 			since = time.Now()
 		}
-		if b.roster.heldByAnother(band) && time.Since(since) < fold.Overdue {
+		taken := d.Plan[band].TakenFrom != "" && b.standing.isLate(band)
+		if !taken && b.roster.heldByAnother(band) && time.Since(since) < fold.Late {
 			awaited[band] = since
 		} else {
 			ready = append(ready, band)
@@ -164,7 +170,11 @@ func (b *bands) measure(d *duties) map[index.Band]int64 {
 		if behind {
 			late++
 		}
-		if took := time.Since(s.since); took >= measureFor {
+		span := measureFor
+		if d.Weights[band] == minWeight {
+			span = measureIdleFor
+		}
+		if took := time.Since(s.since); took >= span {
 			rate := int64(float64(s.progress.Bytes.Swap(0)) / took.Seconds())
 			s.since = time.Now()
 			// A band that is behind has more to do than was done. Calling it light would give its compactor more.
@@ -180,9 +190,9 @@ func (b *bands) measure(d *duties) map[index.Band]int64 {
 }
 
 func (b *bands) updateReport(d *duties) {
-	overdue := map[index.Band]bool{}
+	late, overdue := map[index.Band]bool{}, map[index.Band]bool{}
 	for band, s := range b.stints {
-		overdue[band] = s.progress.IsOverdue()
+		late[band], overdue[band] = s.progress.Lateness()
 	}
 	for _, id := range b.committer.Overdue() {
 		// The folds of a table in one band speak for it. Among thousands of those, some commit is always unlucky.
@@ -190,8 +200,11 @@ func (b *bands) updateReport(d *duties) {
 			overdue[firstBand(t)] = true
 		}
 	}
-	maps.DeleteFunc(overdue, func(band index.Band, is bool) bool { return !is || d.owners[band] != b.roster.name })
-	report := crew.Report{Share: b.standing.share(), Bands: slices.Sorted(maps.Keys(b.stints)), Overdue: slices.Sorted(maps.Keys(overdue))}
+	own := func(bands map[index.Band]bool) []index.Band {
+		maps.DeleteFunc(bands, func(band index.Band, is bool) bool { return !is || d.owners[band] != b.roster.name })
+		return slices.Sorted(maps.Keys(bands))
+	}
+	report := crew.Report{Share: b.standing.share(), Bands: slices.Sorted(maps.Keys(b.stints)), Late: own(late), Overdue: own(overdue)}
 	b.report.Store(new(report.Encode()))
 	wake.Notify(b.reported)
 }

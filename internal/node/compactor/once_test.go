@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -36,9 +38,9 @@ func (s *scene) fleet(n int) *fleet {
 	return f
 }
 
-func (f *fleet) add() {
+func (f *fleet) add(options ...func(*Config)) {
 	name, metrics := fmt.Sprintf("c%03d", len(f.nodes)), prometheus.NewRegistry()
-	f.nodes[name] = f.start(name, func(cfg *Config) { cfg.Registerer = metrics })
+	f.nodes[name] = f.start(name, append(options, func(cfg *Config) { cfg.Registerer = metrics })...)
 	f.metrics = append(f.metrics, metrics)
 }
 
@@ -187,6 +189,43 @@ func TestATableWhoseRoundsAreLongKeepsItsTargetAtATakeover(t *testing.T) {
 				s.t.Logf("the table was %v behind at most", worst)
 				if worst > targetLag {
 					s.t.Fail()
+				}
+			})
+		})
+	}
+}
+
+// unluckyBlocks is slowBlocks whose delay can change.
+type unluckyBlocks struct {
+	objstore.Store
+	delay *atomic.Int64
+}
+
+func (s unluckyBlocks) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	return slowBlocks{s.Store, time.Duration(s.delay.Load())}.Get(ctx, name, r)
+}
+
+func TestOneUnluckyRoundMakesNoStaleProposalAndNoTableLate(t *testing.T) {
+	const usual = 1500 * time.Millisecond
+	for unlucky, wantTaken := range map[time.Duration]float64{2800 * time.Millisecond: 0, 4500 * time.Millisecond: 1} {
+		t.Run(unlucky.String(), func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				busy := s.busy(2)
+				f := s.fleet(0)
+				var delays [3]atomic.Int64
+				for i := range delays {
+					delays[i].Store(int64(usual))
+					f.add(func(cfg *Config) { cfg.Store = unluckyBlocks{cfg.Store, &delays[i]} })
+				}
+				s.flow(30*time.Second, busy...)
+				delays[1].Store(int64(unlucky))
+				worst := s.worstLag(fold.Period, busy)
+				delays[1].Store(int64(usual))
+				worst = max(worst, s.worstLag(20*time.Second, busy))
+
+				taken, stale := f.sum("tarn_compactor_moves_total", "overdue"), f.sum("tarn_commit_proposals_total", "stale")
+				if taken != wantTaken || stale > 0 || worst > targetLag {
+					s.t.Errorf("%v bands were taken, %v proposals were stale, and the table was %v behind", taken, stale, worst)
 				}
 			})
 		})

@@ -205,7 +205,7 @@ func (r *roster) heldByAnother(band index.Band) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.ContainsFunc(r.members, func(name string) bool {
-		return name != r.name && name != r.plan[band].TakenFrom && slices.Contains(r.reports[name].Bands, band)
+		return name != r.name && slices.Contains(r.reports[name].Bands, band)
 	})
 }
 

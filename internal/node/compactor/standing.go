@@ -104,13 +104,13 @@ func (s *standing) rise() {
 	}
 }
 
-// isLate reports whether a band is overdue, or has been taken so lately that its new owner is at the first round.
+// isLate reports whether a band's round is late, or it has been taken so lately that its new owner is at the first round.
 func (s *standing) isLate(band index.Band) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	times := s.takes[band]
-	justTaken := len(times) > 0 && time.Since(times[len(times)-1]) < fold.Overdue
-	return justTaken || slices.Contains(s.last.Members[s.last.owners[band]].Overdue, band)
+	justTaken := len(times) > 0 && time.Since(times[len(times)-1]) < fold.Late
+	return justTaken || slices.Contains(s.last.Members[s.last.owners[band]].Late, band)
 }
 
 func (s *standing) isSpent(band index.Band) bool {

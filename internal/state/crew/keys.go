@@ -108,7 +108,8 @@ type Report struct {
 	Share int `json:"share"`
 	// Bands are those in which it may be folding, in order. Their next owner waits for that to end.
 	Bands []index.Band `json:"bands,omitempty"`
-	// Overdue are those of its own that another had better take.
+	// Late are those of its own for which a commit had better wait, and Overdue those that another had better take.
+	Late    []index.Band `json:"late,omitempty"`
 	Overdue []index.Band `json:"overdue,omitempty"`
 }
 

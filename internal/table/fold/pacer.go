@@ -132,17 +132,20 @@ func (p *pacer) endRound(batches int, took time.Duration) {
 
 // cut divides a round's work into batches of up to whole bytes. The small batches of a costly table or
 // a starved compactor could be thousands, so such a round takes only as many as may wait for a commit.
-func (p *pacer) cut(jobs []*Job, whole int, costly bool) (batches []batch, more bool) {
+func (p *pacer) cut(jobs []*Job, whole int, costly, warm bool) (batches []batch, more bool) {
 	most := p.sizer.bytes(whole)
 	switch {
 	case costly:
 		batches = cut(jobs, costlyBatchBytes)
 	case most < whole:
 		batches = cut(jobs, most+1)
-	case p.rounds == 1:
-		return cutRising(jobs, whole/firstBatchShare+1, whole), false
 	default:
-		return cut(jobs, whole), false
+		batches = cut(jobs, whole)
+		// Rising batches come one after another, and the table of a band that has just moved is waiting.
+		if p.rounds == 1 && (!warm || len(batches) > firstBatches) {
+			batches = cutRising(jobs, whole/firstBatchShare+1, whole)
+		}
+		return batches, false
 	}
 	return batches[:min(len(batches), maxPending)], len(batches) > maxPending
 }
