@@ -29,6 +29,8 @@ const (
 	measureFor = 12 * fold.Period
 	// measureIdleFor is for a band that has no weight yet, so that a cold cluster is soon even.
 	measureIdleFor = 4 * fold.Period
+	// fileWeight is how many bytes of events take as long as a file and its commit, however small. See journal/overdue-folds.md.
+	fileWeight = 1 << 20
 	// maxOverstay bounds how long a round goes on after its band has moved.
 	maxOverstay = time.Minute
 	// writeTimeout bounds each write of a report or a plan. A report that has not shown up is written again after as long.
@@ -175,7 +177,7 @@ func (b *bands) measure(d *duties) map[index.Band]int64 {
 			span = measureIdleFor
 		}
 		if took := time.Since(s.since); took >= span {
-			rate := int64(float64(s.progress.Bytes.Swap(0)) / took.Seconds())
+			rate := int64(float64(s.progress.Bytes.Swap(0)+fileWeight*s.progress.Files.Swap(0)) / took.Seconds())
 			s.since = time.Now()
 			// A band that is behind has more to do than was done. Calling it light would give its compactor more.
 			if !behind || rate > d.Weights[band] {

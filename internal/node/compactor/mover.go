@@ -42,24 +42,24 @@ type mover struct {
 	probeGap            time.Duration
 
 	takeable, better wish
-	balanced         *duties // the last that Balance was asked about
+	planned          catalog.Revision // of the plan that takeable is about
+	balanced         *duties          // the last that Balance was asked about
 	balance          crew.Plan
 	balanceAfter     time.Duration
 }
 
-// A wish times for how long there has been a reason to change one plan.
+// A wish times for how long there has been a reason to change the plan.
 type wish struct {
-	planned catalog.Revision
-	since   time.Time // zero while there is none
+	since time.Time // zero while there is none
 }
 
 // hasLasted is told each time whether there is a reason.
-func (w *wish) hasLasted(d *duties, reason bool, wait time.Duration) bool {
+func (w *wish) hasLasted(reason bool, wait time.Duration) bool {
 	switch {
 	case !reason:
 		w.since = time.Time{}
-	case w.since.IsZero() || w.planned != d.planned:
-		*w = wish{d.planned, time.Now()}
+	case w.since.IsZero():
+		w.since = time.Now()
 	}
 	return reason && time.Since(w.since) >= wait
 }
@@ -106,13 +106,18 @@ func (m *mover) Run(ctx context.Context) {
 // take relieves a compactor whose bands are overdue, if this one has the time.
 func (m *mover) take(ctx context.Context) {
 	d := m.roster.duties()
+	if d.planned != m.planned { // another has taken some, and the turns have changed
+		m.planned = d.planned
+		m.takeable = wish{}
+	}
 	_, turn, ok := d.Take(m.roster.name, d.owners, m.bands.standing.isSpent)
-	if !m.takeable.hasLasted(d, ok, time.Duration(min(turn, maxTurns))*turnLength) || !m.hasTime(ctx) {
+	if !m.takeable.hasLasted(ok, time.Duration(min(turn, maxTurns))*turnLength) || !m.hasTime(ctx) {
 		return
 	}
 	d = m.roster.duties() // the round may have ended during the probe
 	if next, _, ok := d.Take(m.roster.name, d.owners, m.bands.standing.isSpent); ok {
 		m.storePlan(ctx, d, next, "overdue")
+		m.takeable = wish{}
 	}
 }
 
@@ -149,17 +154,20 @@ func (m *mover) rebalance(ctx context.Context) {
 	turn := slices.Index(d.fittest, m.roster.name)
 	if turn >= 0 && d != m.balanced {
 		m.balanced = d
+		before := m.balanceAfter
 		m.balance, m.balanceAfter = d.Balance()
+		if m.balanceAfter < before { // a new reason, such as a member that may be back in a moment
+			m.better = wish{}
+		}
 	}
-	if m.better.hasLasted(d, turn >= 0 && m.balance != nil, m.balanceAfter+time.Duration(turn)*turnLength) {
+	if m.better.hasLasted(turn >= 0 && m.balance != nil, m.balanceAfter+time.Duration(turn)*turnLength) {
 		m.storePlan(ctx, d, m.balance, "balance")
+		m.better = wish{}
 	}
 }
 
-// storePlan also removes the reports of compactors that have left. Whatever its outcome, the reasons are timed anew.
+// storePlan also removes the reports of compactors that have left.
 func (m *mover) storePlan(ctx context.Context, d *duties, next crew.Plan, reason string) {
-	m.takeable = wish{}
-	m.better = wish{}
 	txn := catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(crew.PlanKey, d.planned)},
 		Then: []catalog.Op{catalog.Put(crew.PlanKey, next.Encode())},

@@ -27,7 +27,7 @@ import (
 const (
 	// MemberPrefix is followed by the name of each working compactor.
 	MemberPrefix = "compactors/"
-	// weightPrefix is followed by a band, and holds its bytes a second, in
+	// weightPrefix is followed by a band, and holds its work in bytes a second, in
 	// decimal. It is only a hint, so a value that does not parse is left out.
 	weightPrefix = "weights/"
 

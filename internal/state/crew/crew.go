@@ -6,7 +6,7 @@
 //   - Its fold is overdue, and a compactor with time to spare takes it: View.Take.
 //   - The loads have become uneven, and all bands are dealt again: View.Balance.
 //
-// All of it is a hint. Compactors that disagree only do some work twice. See journal/assigning-bands.md.
+// All of it is a hint. Compactors that disagree only do some work twice. See journal/adjacent-bands.md and journal/overdue-folds.md.
 package crew
 
 import (

@@ -19,6 +19,7 @@ const (
 // A Progress tells others how the folding of one band goes, and lets them end it.
 type Progress struct {
 	Bytes  atomic.Int64 // of the events that were folded
+	Files  atomic.Int64 // that were made of them
 	Behind atomic.Bool  // rounds follow one another without a rest, or this one has outlasted its Period
 
 	// Warm says that the Folder is known to have cores to spare. It is set before Run.
