@@ -22,6 +22,7 @@ So a store that is slow for all, or a narrow link, ends none.
 
 | | One node of 20: median, worst | One of 8: median, worst | Runs of each |
 |---|---|---|---|
+| No call ends early | 65 s in the one run that we read, since its hung calls never time out | | |
 | Begin the whole commit again | 7.25, 9.25 s | 10, **18.5 s** | 75 |
 | **Rename `metadata.json` by itself, and write the snapshot again without the index** | 7.25, 10 | 8.75, 12.25 | 120 |
 
