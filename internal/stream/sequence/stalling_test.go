@@ -69,6 +69,11 @@ func TestAWriterThatOnlyStallsDelaysItsMatesByAStallAtMost(t *testing.T) {
 		meanwhile := z.during(time.Minute)
 		end()
 		meanwhile.wantBelow(t, usualAck+longestStall, 1, 2)
+		late, segments := z.count("sequencer_late_claims_total"), z.brokers[2].count("ingest_segments_total")
+		t.Logf("%d of its %d segments were claimed late", late, segments)
+		if late > segments*2/3 {
+			t.Error("that is most of them")
+		}
 		z.wantTerms(1)
 	})
 }
