@@ -117,6 +117,7 @@ func TestAColdClusterWithSlowMachinesSwapsAtOnceAndThenEvensOut(t *testing.T) {
 	if f.run(fleetPeak, time.Second); f.moves[moveSwap] != 3 {
 		t.Errorf("in the first second, the moves were %v", f.moves)
 	}
+	f.wantStill("while the new seats catch up", fleetPeak, 3*time.Second)
 	if moves := f.run(fleetPeak, time.Minute); moves != 1 || f.moves[moveEven] != 1 {
 		t.Errorf("afterwards, the moves were %v", f.moves)
 	}
