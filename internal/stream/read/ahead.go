@@ -59,7 +59,7 @@ func (w *walk) scout(plan *plan) {
 		}
 		following := w.r.plans.find(w.place, end, w.now)
 		if following == nil {
-			w.r.plans.request(w.place, end, plan)
+			w.planOn(plan, end)
 		}
 		if following == nil || following.err != nil {
 			break

@@ -109,6 +109,7 @@ func TestAReplayIsReadFarAheadAndOnce(t *testing.T) {
 		"one partition":  {history{1, 12, 4000, 7000}, 1, 10, 100},
 		"a whole topic":  {history{16, 12, 200, 7000}, 1, 8, 100},
 		"by four":        {history{16, 12, 200, 7000}, 4, 8, 250},
+		"of small files": {history{1, 200, 100, 700}, 1, 14, 500},
 		"of huge events": {history{4, 8, 20, 500_000}, 1, 8, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
