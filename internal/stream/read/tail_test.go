@@ -68,6 +68,8 @@ func TestABlockIsReadDuringItsCommitAndServedOnlyAfterIt(t *testing.T) {
 			began := time.Now()
 			s.write(false, lanes...)
 			synctest.Wait()
+			s.fetch(0, lanes...) // which the first of the two bands may end
+			synctest.Wait()
 			got := s.fetch(0, lanes...)
 			if took := time.Since(began); got != 3 || s.store.gets.Load() != 1 || took > max(commitTakes, storeDelay)+maxPreloadJoinTime {
 				t.Errorf("with a commit of %v, %d events took %v and %d GETs", commitTakes, got, took, s.store.gets.Load())
