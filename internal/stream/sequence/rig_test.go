@@ -61,6 +61,7 @@ type broker struct {
 	quiet   func() // ends its steady producer, if it has one
 
 	lostPercent atomic.Int32
+	leftOut     atomic.Bool
 }
 
 var defaults sequence.Config
@@ -82,6 +83,7 @@ func (r *rig) start(id int32, sequencing sequence.Config) *broker {
 		}
 		return id
 	}
+	sequencing.LeftOut = b.leftOut.Load
 	b.Node = r.network.Add(ingest.Config{
 		Broker: id, Catalog: b.catalog, Store: b.store, Cluster: b.cluster, Topics: b.topics, Tail: reader, Stream: reader,
 		Hint: hint, Now: time.Now, Logger: log, Registerer: b.metrics, Codec: segment.MinLZ,

@@ -138,3 +138,22 @@ func TestBrokersThatAllLoseTimeGoOnAsBefore(t *testing.T) {
 		z.wantTerms(1)
 	})
 }
+
+// A broker with a bad link finds its sequencer silent, and takes the band from one that is well.
+func TestABrokerThatIsLeftOutReturnsABandThatItHasTaken(t *testing.T) {
+	inZones(t, func(t *testing.T, z *zones) {
+		sick := z.brokers[1]
+		taker := &puppet{rig: z.rig, own: sick}
+		taker.join(sick, 1)
+		z.during(2 * time.Second)
+		if sick.count("sequencer_bands") != 1 {
+			t.Fatal("it has not taken the band")
+		}
+		sick.leftOut.Store(true)
+		z.during(time.Second)
+		if sick.count("sequencer_bands") != 0 || z.brokers[0].count("sequencer_bands") != 1 {
+			t.Error("the band has not gone back")
+		}
+		z.during(5*time.Second).wantBelow(t, 2*usualAck, 1, 3)
+	})
+}
