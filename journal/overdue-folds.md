@@ -33,7 +33,9 @@ One compactor after another got a store of 2 to 3 s a call, with 8 compactors an
 We had expected the fold to be the slow part. It was the commit. A new committer read two pages for each band, one after another, so it was overdue in its turn. Those three changes were not measured one by one.
 
 **A file that just misses a commit waits 3 s more.** So a commit waits for a band that is known to be late, while the events that it has are young enough. With rounds of 1.7 s, 24 runs each:
-8.25 to 10.5 s without that, and 7.5 to 9 with. Waiting until 9 s gave 10.5 once in 76 runs of the test above, probably since a new committer then still had everything to read, so it now stops sooner.
+8.25 to 10.5 s without that, and 7.5 to 9 with. In the test above that gave 10.5 s once in 76 runs, since a new committer began to read only after its wait.
+Letting a new committer wait a second less was the wrong cure: the late file then missed its commit by 0.2 s, and 11 runs of 80 reached 10 s. Now it reads first, and then waits.
+Waiting for *any* late band was wrong too. One that is 6 s behind loses nothing by the next commit, and a wait that ran out just before its file came gave 11 s. So only a band that is further behind is waited for.
 Committing early was the other way, and would have ended "at most once in 3 s". Beginning all rounds just after a commit would save about 1.5 s, but makes all bands of a table burst at once. Both were only argued.
 
 ## What the peak showed

@@ -90,6 +90,11 @@ func (b *bands) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
+		case <-b.roster.wakeBands:
+			// Compactors that start together first have to hear of each other.
+			if time.Since(began) < lookEvery {
+				continue
+			}
 		}
 		d := b.roster.duties()
 		b.standing.observe(d)

@@ -92,7 +92,7 @@ func (m *mover) Run(ctx context.Context) {
 			look.Stop()
 			return
 		case <-look.C:
-		case <-m.roster.changed:
+		case <-m.roster.wakeMover:
 			look.Stop()
 		}
 		if m.bands.standing.isRested() && m.hasTime(ctx) {

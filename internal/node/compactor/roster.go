@@ -46,7 +46,8 @@ type roster struct {
 	cluster *cluster.Cluster
 	topics  *topic.Registry
 	mirrors []*catalog.Mirror
-	changed chan struct{} // has an element if the duties may have
+	// Each of these has an element if the duties may have changed.
+	wakeBands, wakeMover chan struct{}
 
 	mu      sync.Mutex
 	members []string
@@ -74,13 +75,14 @@ type duties struct {
 }
 
 func newRoster(name string, cat catalog.Reader, c *cluster.Cluster, topics *topic.Registry) *roster {
-	r := &roster{name: name, cluster: c, topics: topics, changed: make(chan struct{}, 1)}
+	r := &roster{name: name, cluster: c, topics: topics, wakeBands: make(chan struct{}, 1), wakeMover: make(chan struct{}, 1)}
 	change := func(apply func()) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		apply()
 		r.set = nil
-		wake.Notify(r.changed)
+		wake.Notify(r.wakeBands)
+		wake.Notify(r.wakeMover)
 	}
 	follow := func(keys catalog.Range, set func([]catalog.Item)) {
 		observe := func(items []catalog.Item) { change(func() { set(items) }) }
