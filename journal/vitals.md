@@ -6,7 +6,7 @@ acknowledged 5,700 and 6,000 events/s with them, against 12,700 and 10,300 witho
 
 | Option | Result |
 |---|---|
-| Probe rounds | As above. 2,200 lines, with a rule for each way in which they had gone wrong |
+| Probe rounds | As above. 2,300 lines, with a rule for each way in which they had gone wrong. Vitals are 1,100 |
 | Mates time each other from offer to stored, and must have been quick for 15 s (the prototype of cells) | Fired once a run, with four machines or more robbed of a quarter of their CPU. It began its clock after encoding, where a robbed seat lost 295 ms. Took 5 to 7 s when it did fire |
 | Arrival to answer, as one figure | Argued. It includes the mates' claims, so it blames a slow sequencer's victims. It also includes the flush interval, which differs between seats by more than a mild fault adds |
 | The kernel's arrival time of each request (`SO_TIMESTAMP`) | Argued. Sockets are left unread on purpose until the next flush, and under backpressure, so a victim would look slow |
@@ -22,14 +22,40 @@ Each signal is reported twice. The *lasting* delay is what three of the last eig
 A seat is slow if its lasting delay is well over the peak that a third of its peers stay within. What slows everybody shows in peaks first, and stays there longer.
 That one rule replaces the old excuses for outages, restless clusters and judges that have just begun, and lets `Judge` have no memory.
 
-Peers are seats with at least half the load, or nine tenths if the seat is full. A seat with no peer needs a *witness*: a deciding broker, which makes three small PUTs and reports. That is all that is left of probes.
+Peers are seats with at least half the load, or 95% if the seat is full. A seat with no peer needs a *witness*: a deciding broker, which makes three small PUTs and reports. That is all that is left of probes.
 
 Readings stand still while the process does, so one pause is one reading. A seat reports each second and at each large change. A spare reports when its grade of noise changes, and holds a grade for 15 s.
-In virtual time, 39 seats and 201 spares write 39 reports a second when calm, 41 to 59 under faults that hit them all, and 2 in the first minute of idleness.
+In virtual time, 39 seats and 201 spares write 39 reports a second when calm, 42 to 55 under faults that hit them all, and 2 in the first minute of idleness.
 
 ## Runs
 
-RUNS
+18 brokers in three zones at 150,000 events/s, on 18 cores whose host took 1 to 20% of them. Six runs, each with these faults on the busiest seat for 9 s. The p99 of a calm second was about 400 ms.
+
+| Fault | Seat lost after | Worst second's p99 |
+|---|---|---|
+| One core, and stopped half the time for 20 to 250 ms | 1.1 to 1.9 s | 709 to 1,063 ms, and once 2,559 |
+| Stopped like that for 40% of the time | 1.1 to 1.3 s | 645 to 861, and once 2,097 |
+| One core, shared with six busy loops | 0.7 to 2.4 s | 672 to 1,288 |
+| Stopped for 20 ms of every 50 | Never: that adds too little | Usually 400 to 650, and 961 at most |
+
+One other seat was moved in all six, at 231 ms against 55, while the host was stalling the whole machine. That run also had both "once" figures, and missed the promised second.
+
+At the peak on 141 machines, with a tenth of the brokers' machines stalling, slow seats left in 1 to 2 s, and of 38 moves perhaps two were needless.
+There a quiet spare took 0.022 cores. The meter's own code was 1.5% of that, and the scheduler 30%. So an idle broker's timers went from 14 a second to about 4. What that saves was not measured.
+
+`tarn chaos --drill`, at 22,500 events/s on four cores, two runs each. Every slow broker was found, and no other. The time is until the last second with over 1% of events late.
+
+| Drill | On time after |
+|---|---|
+| `slow-network` | 3 s; 3 |
+| `capped` | 5; 3 |
+| `stutter` | 0; 3 |
+| `slow-to-store` | **9**, while the host stalled; 0 |
+| `slow-to-catalog` | **16**, likewise; 4 |
+| `lossy` | 5; **14** |
+
+A cause of the long ones, found by reading and then shown in virtual time: a broker with a bad link finds its sequencer silent, takes the band, and keeps it from that broker for 10 s or more, seat or no seat.
+Now one that is left out hands over at once (`TestABrokerThatIsLeftOutReturnsABandThatItHasTaken`). DRILLS
 
 ## Wrong guesses
 
