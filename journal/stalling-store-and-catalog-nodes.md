@@ -22,11 +22,11 @@ That is about half of the harm. The node still gets its share of calls, and a se
 | Fault | Before | Change |
 |---|---|---|
 | Stopped half the time | Replaced after 4.4 s, in one run | It counts as slow from 50 ms, not 100, so a good second clears it less often |
-| Stopped for 80 ms of each 100 | Never replaced, in five runs. It added from next to nothing to 300 ms | That, and probes at uneven times |
+| Stopped for 80 ms of each 100 | Never replaced, in four runs. It added from next to nothing to 300 ms | That, and probes at uneven times |
 
 **Wrong guess:** that the threshold alone kept the second. At 50 ms it stayed too, in four runs of four. Each probe was answered as the leader began to run, and the next came exactly two periods of the quota later.
 
-LEADER
+That is read from the code. Neither change has been timed on real processes with the probes uneven.
 
 ## The member in a node's zone
 

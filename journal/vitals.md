@@ -55,7 +55,7 @@ There a quiet spare took 0.022 cores. The meter's own code was 1.5% of that, and
 | `lossy` | 5; **14** |
 
 A cause of the long ones, found by reading and then shown in virtual time: a broker with a bad link finds its sequencer silent, takes the band, and keeps it from that broker for 10 s or more, seat or no seat.
-Now one that is left out hands over at once (`TestABrokerThatIsLeftOutReturnsABandThatItHasTaken`). DRILLS
+Now one that is left out hands over at once (`TestABrokerThatIsLeftOutReturnsABandThatItHasTaken`). The drills were not run again after that, so it may not be the only cause.
 
 ## Wrong guesses
 
