@@ -12,7 +12,7 @@ A compactor reports its own overdue bands, and writes only when that changes. On
 | Question | Answer | Instead of |
 |---|---|---|
 | Who notices? | The owner. One that is dead or paused loses its lease, and one that cannot hear can still write | Others measuring lag, which a damaged segment, an open transaction or a long `table.lag.ms` would all look like |
-| Who takes? | The least loaded first, 200 ms apart. It must not be behind, and must get an answer from catalog and store within a second | A leader, which may be the slow one. Having no work shows nothing when the store is slow for all |
+| Who takes? | The least loaded first, 200 ms apart. It must not be behind or have been late in the last 10 s, and must get an answer from catalog and store within a second | A leader, which may be the slow one. Having no work shows nothing when the store is slow for all |
 | What does the slow one keep? | A share in proportion to what was left to it. It asks for more after 15 s, four times as late after each relapse | All or nothing |
 | What bounds it? | A third of the compactors, and two takes of a band in two minutes | |
 

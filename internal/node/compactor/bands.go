@@ -45,6 +45,8 @@ type bands struct {
 	standing  *standing
 	behind    atomic.Bool
 
+	lateAt atomic.Pointer[time.Time] // when one of its own rounds last was
+
 	report   atomic.Pointer[[]byte] // as it should be stored
 	reported chan struct{}          // has an element if that may have changed
 
@@ -75,6 +77,13 @@ func newBands(roster *roster, standing *standing, folder *fold.Folder, committer
 
 // Behind reports whether folding needs all that this compactor has.
 func (b *bands) Behind() bool { return b.behind.Load() }
+
+// isPressed reports whether this compactor is behind, or was late so recently that it would be no quicker than another.
+func (b *bands) isPressed() bool {
+	const lately = 4 * fold.Period
+	lateAt := b.lateAt.Load()
+	return b.Behind() || lateAt != nil && time.Since(*lateAt) < lately
+}
 
 // Run follows the roster until ctx ends.
 func (b *bands) Run(ctx context.Context) {
@@ -212,6 +221,9 @@ func (b *bands) updateReport(d *duties) {
 		return slices.Sorted(maps.Keys(bands))
 	}
 	report := crew.Report{Share: b.standing.share(), Bands: slices.Sorted(maps.Keys(b.stints)), Late: own(late), Overdue: own(overdue)}
+	if len(report.Late) > 0 {
+		b.lateAt.Store(new(time.Now()))
+	}
 	b.report.Store(new(report.Encode()))
 	wake.Notify(b.reported)
 }

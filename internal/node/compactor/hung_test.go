@@ -3,7 +3,7 @@ package compactor
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,7 +20,17 @@ func TestAHungStoreNodeMakesNoTableLate(t *testing.T) {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(storeNodes, "/", seed), func(t *testing.T) {
 				play(t, seed, func(s *scene) {
-					onBadNode := func(name string) bool { return crc32.ChecksumIEEE([]byte(name))%storeNodes == uint32(seed) }
+					// Names are dealt to the nodes in turn. By their hash, a run of bad luck could have any length.
+					var mu sync.Mutex
+					homes := map[string]uint32{}
+					onBadNode := func(name string) bool {
+						mu.Lock()
+						defer mu.Unlock()
+						if _, known := homes[name]; !known {
+							homes[name] = uint32(len(homes)) % storeNodes
+						}
+						return homes[name] == uint32(seed)
+					}
 					topics := s.mixed(nil)
 					f := s.fleet(3)
 					var hangs atomic.Bool

@@ -124,7 +124,7 @@ func (m *mover) take(ctx context.Context) {
 // hasTime reports whether this compactor could do more. Having nothing to do does not show that: the store may be slow for all.
 func (m *mover) hasTime(ctx context.Context) bool {
 	switch now := time.Now(); {
-	case m.bands.Behind() || now.Before(m.probeAt):
+	case m.bands.isPressed() || now.Before(m.probeAt):
 		return false
 	case now.Before(m.quickUntil):
 		return true
@@ -136,7 +136,7 @@ func (m *mover) hasTime(ctx context.Context) bool {
 	}
 	m.probeGap = 0
 	m.quickUntil = time.Now().Add(quickFor)
-	return !m.bands.Behind()
+	return !m.bands.isPressed()
 }
 
 func (m *mover) probe(ctx context.Context) error {
