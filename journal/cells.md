@@ -20,6 +20,9 @@ One run each, so small differences say nothing. The one-machine tests are `test/
 | The peak on 141 quiet machines | 691 | 712 | 700 |
 | The same, a tenth of the brokers' machines slow | not run | 929 | 700 |
 
+With the first three wrong guesses below corrected, and a slow broker's connections cut sooner, one machine gave **425 ms calm and 747 with slow brokers,** so both tests still fail. Those changes were not measured one by one.
+Rounding the cold cells up, to nine seats for six there, gave 814 and a fifth more CPU for the whole machine, so it was dropped (branch `cells-round-up`). More seats are more for a random slow machine to hit.
+
 At the peak, brokers took 32.7 cores for 37.6, and the cluster made 938 PUTs a second for 1,950. **On quiet hosts the first version gained no latency.** Slow seats left in one to two seconds, and each turn still cost three or four seconds with a p99 over one.
 
 ## Decisions
