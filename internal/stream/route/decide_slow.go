@@ -37,7 +37,7 @@ func (d *draft) swapSlow(o observation) (moves []string) {
 	paid := map[int]bool{} // the slow seats of one cell move together, as one swap
 	for _, finding := range o.findings.Slow {
 		i, has := seated[finding.ID]
-		if !has || len(d.leftOut()) >= max(o.running/brokersPerSlow, 1) {
+		if !has || len(d.leftOut()) >= mostSlow(o.running) {
 			continue
 		}
 		at, _ := slices.BinarySearchFunc(d.brokers, finding.ID, compareID)

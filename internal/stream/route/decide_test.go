@@ -300,6 +300,16 @@ func TestWithoutASpareASlowBrokerIsLeftOutForLongerEachTimeAndAThirdAtMost(t *te
 	}
 }
 
+func TestOnlyTheSlowestThirdStaysOutWhenHealthyBrokersDie(t *testing.T) {
+	slow := map[int32]slowBroker{0: {Finding: vitals.Finding{DelayMs: 100}}, 1: {Finding: vitals.Finding{DelayMs: 900}}}
+	for running, want := range map[int]string{6: "map[0:true 1:true]", 5: "map[1:true]", 3: "map[1:true]"} {
+		v := view{members: brokers(running), seating: seating{Slow: slow}}
+		if v.leaveOut(func(int32) bool { return false }); fmt.Sprint(v.avoided) != want {
+			t.Errorf("of %d brokers, %v are left out", running, v.avoided)
+		}
+	}
+}
+
 func TestNoSeatMovesToASpareThatIsAsSlow(t *testing.T) {
 	t.Parallel()
 	f := newWarmFleet(t, threeZones...)

@@ -4,8 +4,10 @@ package route
 // lanes, groups and requests for Metadata all leave them: the drained and the slow.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/state/vitals"
@@ -21,7 +23,12 @@ func (r *Router) SetDrained(drained func(broker int32) bool) {
 }
 
 // Slow returns the brokers that have lost a seat for being slow and are not spares again yet, by id.
-func (r *Router) Slow() map[int32]vitals.Finding { return r.view.Load().seating.leftOut() }
+func (r *Router) Slow() map[int32]vitals.Finding {
+	v := r.view.Load()
+	slow := v.seating.leftOut()
+	maps.DeleteFunc(slow, func(id int32, _ vitals.Finding) bool { return !v.avoids(id) })
+	return slow
+}
 
 // ReadSlow is Router.Slow for a program that has none.
 func ReadSlow(ctx context.Context, cat catalog.Reader) (map[int32]vitals.Finding, error) {
@@ -41,14 +48,21 @@ func (r *Router) follow(items []catalog.Item) {
 	r.observe(r.items)
 }
 
+// mostSlow is how many of the running brokers may be left out for being slow.
+func mostSlow(running int) int { return max(running/brokersPerSlow, 1) }
+
 // leaveOut takes the drained and the slow brokers out of v. If that is all of them, the slow stay, and then the drained too.
 func (v *view) leaveOut(drained func(int32) bool) {
 	v.avoided = map[int32]bool{}
-	slow := v.seating.leftOut()
-	isSlow := func(id int32) bool {
-		_, found := slow[id]
-		return found
-	}
+	findings := v.seating.leftOut()
+	slow := slices.DeleteFunc(slices.Clone(v.members), func(b Broker) bool {
+		_, found := findings[b.ID]
+		return !found
+	})
+	// When healthy brokers die, the least slow are needed again.
+	slices.SortStableFunc(slow, func(a, b Broker) int { return cmp.Compare(findings[b.ID].DelayMs, findings[a.ID].DelayMs) })
+	slow = slow[:min(len(slow), mostSlow(len(v.members)))]
+	isSlow := func(id int32) bool { return slices.ContainsFunc(slow, func(b Broker) bool { return b.ID == id }) }
 	for _, isOut := range []func(int32) bool{drained, isSlow} {
 		if !slices.ContainsFunc(v.members, func(b Broker) bool { return !isOut(b.ID) }) {
 			continue
