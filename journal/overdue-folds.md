@@ -66,6 +66,17 @@ The taker also began with the small batches that are meant for a starved machine
 
 The simulation had missed all that, because its rounds took half a second and never varied.
 
+## The aim is not met
+
+Those changes had one run at the peak, on far worse hosts: two machines of compactors lost 35 and 38% of their CPU, and several of the store a third to a half. Tables lagged by up to **48 s**, and by 66 s with `1a001b96` on the same machines.
+Stale proposals were 0.3 a second, against 15. We have no run of them on quiet hosts.
+
+A usual round took about 2.4 s there, so two late ones in a row were common on healthy machines too. In the middle of the run 12 of the 40 compactors had a lowered share, where the limit is 13, and one on the worst machine
+still had its band, which waited 8 s for each round. Some others had six or seven. So the ration was probably spent on the unlucky, and not on the slowest. That is read from two scrapes, and not reproduced.
+The next thing to try is to report how late a band is, and to let the latest be taken even at the limit.
+
+A compactor also got work back after one lucky probe, in 2 runs of 20 with a slow catalog. It now needs five in a row.
+
 ## Tests that changed
 
 | Promise | Was | Is |

@@ -28,6 +28,7 @@ const (
 	quickWithin              = time.Second
 	quickFor                 = fold.Period
 	minProbeGap, maxProbeGap = lookEvery, 15 * time.Second
+	moreProbes               = 4
 )
 
 // A mover is one compactor's part in changing the plan. While all is well it sends nothing.
@@ -95,7 +96,7 @@ func (m *mover) Run(ctx context.Context) {
 		case <-m.roster.wakeMover:
 			look.Stop()
 		}
-		if m.bands.standing.isRested() && m.hasTime(ctx) {
+		if m.bands.standing.isRested() && m.hasTime(ctx) && m.staysQuick(ctx) {
 			m.bands.standing.rise()
 		}
 		m.take(ctx)
@@ -130,8 +131,7 @@ func (m *mover) hasTime(ctx context.Context) bool {
 		return true
 	}
 	if m.probe(ctx) != nil {
-		m.probeGap = min(max(2*m.probeGap, minProbeGap), maxProbeGap)
-		m.probeAt = time.Now().Add(backoff.Jitter(m.probeGap))
+		m.putOffProbes()
 		return false
 	}
 	m.probeGap = 0
@@ -139,10 +139,29 @@ func (m *mover) hasTime(ctx context.Context) bool {
 	return !m.bands.isPressed()
 }
 
+// staysQuick is for a compactor that has been slow, since one probe can be luck.
+func (m *mover) staysQuick(ctx context.Context) bool {
+	for range moreProbes {
+		if m.probe(ctx) != nil {
+			m.putOffProbes()
+			return false
+		}
+	}
+	return true
+}
+
+func (m *mover) putOffProbes() {
+	m.probeGap = min(max(2*m.probeGap, minProbeGap), maxProbeGap)
+	m.probeAt = time.Now().Add(backoff.Jitter(m.probeGap))
+	m.quickUntil = time.Time{}
+}
+
 func (m *mover) probe(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, quickWithin)
 	defer cancel()
-	if _, err := catalog.Get(ctx, m.roster.cluster.Catalog(), crew.PlanKey); err != nil {
+	reading, stop := context.WithTimeout(ctx, quickWithin/4) // a round makes several reads
+	defer stop()
+	if _, err := catalog.Get(reading, m.roster.cluster.Catalog(), crew.PlanKey); err != nil {
 		return err
 	}
 	return objstore.ProbeWrite(ctx, m.store)
