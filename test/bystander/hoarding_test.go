@@ -134,7 +134,15 @@ func TestASmallCatalogIsNotFilledAndAnOperatorFreesIt(t *testing.T) {
 }
 
 // Here the catalog fills with what no limit counts: more history than it was sized for would do it too.
-func TestDeletingGoesOnInAFullCatalog(t *testing.T) {
+func TestDeletingGoesOnInAFullCatalog(t *testing.T) { deleteFromAFullCatalog(t) }
+
+// After a restart nodes serve nothing until they have rolled the catalog forward, which takes writes.
+func TestDeletingGoesOnInAFullCatalogThatHasRestarted(t *testing.T) {
+	deleteFromAFullCatalog(t, "catalog-0")
+}
+
+// deleteFromAFullCatalog kills and restarts some nodes once the catalog is full.
+func deleteFromAFullCatalog(t *testing.T, restarted ...string) {
 	t.Parallel()
 	tier.Slow(t)
 	s := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Flags: map[up.Role][]string{up.Catalog: {"--quota-mib", "32"}}})
@@ -170,6 +178,10 @@ func TestDeletingGoesOnInAFullCatalog(t *testing.T) {
 		}
 		return nil
 	})
+	for _, name := range restarted {
+		s.Kill(name)
+		s.Restart(name)
+	}
 	harness.Eventually(t, func() error {
 		if used := s.Sum(up.Broker, "tarn_catalog_used_bytes"); used < 0.85*(32<<20) {
 			return fmt.Errorf("the broker takes %.0f bytes to be in use", used)
