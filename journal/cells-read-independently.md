@@ -62,3 +62,8 @@ It found no path that loses an acknowledged event, or shows one before its commi
 - A slow writer has three judges in a sequencer's path: probation (`sequence/patience.go`), `Loss` (`sequence/stalling.go:47`), and vitals.
 - Old keys under `health/` stay in an upgraded catalog. `routes/plan` is deleted.
 - `route/testdata/starved.golden` is kept for a key that ends with its lease.
+
+## Since then
+
+Item 1 is restored, item 3 fixed with a test, and the changelog of item 9 mended. Of item 2, the race of the cut with a first Produce is fixed, with a unit test.
+No end-to-end test takes a producer without idempotence across a swap, and one that hangs up on the unlisted broker may write twice. The rest is open.
