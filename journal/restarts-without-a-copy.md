@@ -37,7 +37,16 @@ Three more things were in the way.
 
 ## What it gains
 
-MEMBER_RESULTS
+`BenchmarkRestartOfAll` kills all members under 10 MB of writes a second, at 445 MB. They shared eight cores and one disk of a machine that ran other clusters on its other cores. Three alternate runs of each.
+
+| Seconds | Before | After |
+|---|---|---|
+| All restart: the first write | 4.3, 5.3, 4.6 | 3.6, 3.6, 3.9 |
+| All restart: all are ready | 4.5, 10.0, 4.7 | 3.7, 3.6, 3.9 |
+| One restarts, without load | 4.5, 3.8, 4.8 | 3.2, 3.0, 3.1 |
+
+The benchmark flatters the old code. Its copies go over loopback, and members that are killed on one machine mostly have equal logs: it seems that only the run of 10.0 s copied.
+The changes were not timed one by one. What is left, 3 s and more, was not profiled. The peak has not been run again.
 
 ## Tests
 

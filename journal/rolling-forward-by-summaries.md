@@ -53,7 +53,16 @@ A trace of the same test with six brokers showed some 22 round trips to the stor
 
 The first change gains less than its 600 ms, and no more than the noise. The new holder's image of keys waits for its chain to be registered, and all nodes then number a stamp at once.
 
-FLEET_RESULTS
+On real processes, `TestAllNodesComeBackAfterARestartAndAPutBackOfThreeMembers` gave these times until writes had caught up. They are of all changes together, in three alternate runs of each build, which were cut off before their final checks.
+
+| Brokers, cores | Before: median, range, restarts | After |
+|---|---|---|
+| 4, 4 | 4.9 s, 4.4 to 6.5, 22 | 4.0 s, 3.4 to 5.5, 27 |
+| 190, 20 | 10.3 s, 7.8 to 11.6, 15 | 8.4 s, 7.8 to 9.7, 18 |
+
+**Level 5's 2.2 s is not reached.** And with 190 brokers a few leave the old run 2 to 5 s after the others, with either build. The roll-forward now begins sooner, so it gave up on some living broker's word
+in nearly every restart, where it had in about half. Those brokers still check the new era, and seal it if they must, but later.
+STRAGGLERS
 
 ## What is left
 
