@@ -62,7 +62,7 @@ On real processes, `TestAllNodesComeBackAfterARestartAndAPutBackOfThreeMembers` 
 
 **Level 5's 2.2 s is not reached.** And with 190 brokers a few leave the old run 2 to 5 s after the others, with either build. The roll-forward now begins sooner, so it gave up on some living broker's word
 in nearly every restart, where it had in about half. Those brokers still check the new era, and seal it if they must, but later.
-STRAGGLERS
+That wait is now on the critical path, and why those brokers are late is not known. The store's tail is an unlikely cause, since their requests are hedged.
 
 ## What is left
 
