@@ -7,8 +7,12 @@ package rejoin
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"runtime"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,7 +37,29 @@ func EachRun(ctx context.Context, metrics prometheus.Registerer, log *slog.Logge
 	for {
 		ended, end := context.WithCancel(context.WithoutCancel(ctx))
 		scope := &scopedRegisterer{outer: metrics}
+		back := make(chan struct{})
+		go func() {
+			<-ended.Done()
+			began := time.Now()
+			select {
+			case <-back:
+				return
+			case <-time.After(900 * time.Millisecond):
+			}
+			buf := make([]byte, 4<<20)
+			for _, g := range strings.Split(string(buf[:runtime.Stack(buf, true)]), "\n\n") {
+				for _, l := range strings.Split(g, "\n") {
+					if i := strings.Index(l, "/internal/"); strings.HasPrefix(l, "\t") && i > 0 && !strings.Contains(l, "pkg/mod") && !strings.Contains(l, "/src/") && !strings.Contains(l, "/base/") {
+						log.Info("DIAGS " + strings.Fields(l[i+10:])[0] + " ")
+						break
+					}
+				}
+			}
+			<-back
+			log.Info(fmt.Sprintf("DIAGT stop %.0f ", time.Since(began).Seconds()))
+		}()
 		err := live(Run{Registerer: scope, End: end, Ended: ended, Process: process})
+		close(back)
 		restarted := ended.Err() != nil
 		end()
 		switch {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -85,7 +86,12 @@ func (c *Cluster) awaitVerdict(ctx context.Context, p purpose) (checked bool, _ 
 		}
 		if verdict == nil && c.takeCheck(ctx, e) {
 			verdict, begun = make(chan error, 1), now
-			checking.Go(func() { verdict <- d.check(ctx) })
+			checking.Go(func() {
+				b := time.Now()
+				err := d.check(ctx)
+				c.log.Info(fmt.Sprintf("DIAGT check %.0f%v ", time.Since(b).Seconds(), err == nil))
+				verdict <- err
+			})
 		}
 
 		select {
