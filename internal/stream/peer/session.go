@@ -50,6 +50,8 @@ func (s *session) handle(message any) error {
 	case *ping:
 		s.owesPong.Store(true)
 		s.pongDue.Reset(pongDelay)
+	case *brake:
+		s.network.brakes.note(m)
 	case sequence.Request:
 		s.sequencer.Send(m)
 	default:
