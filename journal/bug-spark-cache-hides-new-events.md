@@ -25,3 +25,29 @@ So Tarn could only refuse every client of Iceberg's Java library until it sends 
 **Why `tables` gets no such error.** With the cache, a query that comes ten minutes after the load sends one request: a plan of the snapshot that it holds. Without the cache, so does a DataFrame that was defined ten minutes ago,
 or a statement whose second scan begins that late. Those are right, and are promised the grace period. So refusing the first refuses them too, and planning the present gives one statement two answers, as above.
 The first 80 s of `live` are the same case. A library before 1.11 sends no request at all.
+
+## The bound of 18,000 files
+
+A plan had to fit one answer of 16 MiB, so a larger table of `live` was left to the client, and got no error. Such plans now come in pages.
+The `plan-task` is the request and an index into the manifest list, so no broker remembers anything. Each page names only the next one: the library
+fetches all that it knows of at once, and a user may have only 32 plans waiting. Only the first page can be stale.
+
+| Option | Result |
+|---|---|
+| **Pages** | Iceberg 1.12 got all 60,000 files of a made-up table in 20 plans of 20, in 0.9 to 2.9 s each on three shared cores |
+| One streamed answer | Not built. The library holds an answer as one string, and a slow client would hold one of a broker's four plan slots |
+
+## What Spark 4.1 asks, seen through a proxy
+
+The proxy put `cache-enabled=false` and `cache.expiration-interval-ms=0` into the config's defaults and overrides, the table's config and its properties. Spark cached all the same.
+In each row an event came between the two plans.
+
+| Client | Requests | Right answer |
+|---|---|---|
+| Default cache, two statements | load, plan, plan | The second has the event |
+| Default cache, one statement with two scans | The same | Both scans agree |
+| Java's API with no cache, two scans of one snapshot | The same | Both scans agree |
+| Cache off, one statement with two scans | load, load, plan, plan | Both scans agree |
+
+We expected the last row to equal the first. Spark 4.1 loads again before it executes, so that one can be told apart, but the two between cannot.
+Iceberg's Hadoop catalog hides another writer's row from Spark in the same way.

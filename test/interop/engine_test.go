@@ -2,6 +2,7 @@
 package interop
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type engine struct {
 	requests io.Writer
 	answers  *json.Decoder
 	pipe     *os.File
+	// refusal, if set, is in the error of a task that the test means to fail.
+	refusal string
 }
 
 type answer struct {
@@ -67,12 +70,14 @@ func startEngine(t *testing.T, c *harness.Cluster, name string, env ...string) *
 	if err := cmd.Start(); err != nil {
 		t.Fatalf("%v; run `make tools`", err)
 	}
+	e := &engine{t: t, name: name, requests: requests, answers: json.NewDecoder(answers), pipe: answers}
 	t.Cleanup(func() {
 		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
 		_, _, _ = cmd.Wait(), log.Close(), answers.Close()
 		text, _ := os.ReadFile(log.Name())
 		for _, line := range lostTask.FindAll(text, -1) {
-			if !excused.Match(line) {
+			isMeant := e.refusal != "" && bytes.Contains(line, []byte(e.refusal))
+			if !excused.Match(line) && !isMeant {
 				t.Errorf("%s lost a task, and not to a reset: %s", name, line)
 			}
 		}
@@ -80,7 +85,7 @@ func startEngine(t *testing.T, c *harness.Cluster, name string, env ...string) *
 			t.Logf("the end of %s's log:\n%s", name, text[max(0, len(text)-4000):])
 		}
 	})
-	return &engine{t, name, requests, json.NewDecoder(answers), answers}
+	return e
 }
 
 // try calls a method of the engine's class.

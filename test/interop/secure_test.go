@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"errors"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -28,9 +29,8 @@ func TestEnginesReadASecuredClusterAsAnOrdinaryUser(t *testing.T) {
 	_, all := orders.Acked()
 
 	c.Run("acl", "allow", "ana", "read", "--topic", "orders")
-	ana, truststore := c.AddUser("ana"), filepath.Join(t.TempDir(), "tarn.p12")
-	harness.Output(t, exec.Command("keytool", "-importcert", "-noprompt", "-file", ana.CA, "-keystore", truststore, "-storepass", "changeit"))
-	java := []string{"JAVA_TOOL_OPTIONS=-Djavax.net.ssl.trustStore=" + truststore + " -Djavax.net.ssl.trustStorePassword=changeit"}
+	ana := c.AddUser("ana")
+	java := []string{javaTrust(t, ana.CA)}
 	trust := map[string][]string{
 		"PyIceberg": {"SSL_CERT_FILE=" + ana.CA, "REQUESTS_CA_BUNDLE=" + ana.CA},
 		"Spark":     java,
@@ -79,4 +79,41 @@ func TestEnginesReadASecuredClusterAsAnOrdinaryUser(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Spark holds no keys, so a query that it has prepared cannot outlast its user's right.
+func TestSparkLosesALoadedTableWithItsUsersRight(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Secure: true, Compactors: 1})
+	orders := c.Feed("orders", 1)
+	harness.Must(t, orders.Send(10))
+	awaitCommit(t, c, orders)
+	_, all := orders.Acked()
+	c.Run("acl", "allow", "ana", "read", "--topic", "orders")
+	ana := c.AddUser("ana")
+	spark := startEngine(t, c, "Spark", javaTrust(t, ana.CA), "TARN_PASSWORD="+ana.Password, "TARN_CA="+ana.CA)
+	spark.refusal = "Not authorized"
+	spark.do("pin", "tables.orders")
+	spark.expect(all, "resume", "tables.orders")
+
+	c.Run("user", "delete", "ana")
+	// Keys would last far longer than this waits.
+	harness.Eventually(t, func() error {
+		_, err := spark.try("resume", "tables.orders")
+		if err == nil {
+			return errors.New("a deleted user still reads the table")
+		}
+		if !strings.Contains(err.Error(), spark.refusal) {
+			return err
+		}
+		return nil
+	})
+}
+
+// javaTrust returns the variable that has a JVM trust a CA.
+func javaTrust(t *testing.T, ca string) string {
+	truststore := filepath.Join(t.TempDir(), "tarn.p12")
+	harness.Output(t, exec.Command("keytool", "-importcert", "-noprompt", "-file", ca, "-keystore", truststore, "-storepass", "changeit"))
+	return "JAVA_TOOL_OPTIONS=-Djavax.net.ssl.trustStore=" + truststore + " -Djavax.net.ssl.trustStorePassword=changeit"
 }

@@ -10,9 +10,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 )
 
-// maxFilesToPlan keeps the plan of a whole table well within maxPlanBytes, beside any filter that is echoed.
-const maxFilesToPlan = maxPlanBytes / (taskBytes + maxEchoToJava) * 9 / 10
-
 // knowsPlansHeader is sent by a client that has been told of this catalog's plans. One whose session
 // began before an upgrade has not, and would fail every query of a table that must be planned here.
 const knowsPlansHeader = "X-Tarn-Knows-Plans"
@@ -45,7 +42,7 @@ func (j javaLibrary) amend(answer object, metadataJSON []byte, settings map[stri
 	}
 	// Spark by default keeps a loaded table for as long as it is queried, and would never see a new event.
 	// If it must ask for each scan's plan, it can be told that its snapshot is stale.
-	if s := m.Current(); s != nil && s.Summary.Files <= maxFilesToPlan {
+	if s := m.Current(); s != nil {
 		settings["scan-planning-mode"] = "server"
 		return s.ID, nil
 	}

@@ -19,9 +19,9 @@ func TestEachJavaLibraryGetsWhatItNeeds(t *testing.T) {
 		{release: "1.9.1", live: true, notVectorized: true},
 		{release: "1.10.1", notVectorized: true},
 		{release: "1.11.0"},
-		{release: "1.11.0", live: true, files: maxFilesToPlan, mustPlan: true},
+		{release: "1.11.0", live: true, files: 18_000, mustPlan: true},
 		{release: "2.0.0-SNAPSHOT", live: true, mustPlan: true},
-		{release: "1.12.0", live: true, files: maxFilesToPlan + 1},
+		{release: "1.12.0", live: true, files: 1_000_000, mustPlan: true},
 	} {
 		r := httptest.NewRequest("GET", "/", nil)
 		r.Header.Set("X-Client-Version", "Apache Iceberg "+c.release+" (commit ccb8bc4)")

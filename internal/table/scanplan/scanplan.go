@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -46,6 +47,32 @@ type Request struct {
 	Filter            *Expression
 	IgnoreCase        bool // in the filter's names
 	MaxFiles          int
+	// Cursor, if set, makes the plan one page of about MaxFiles files, where it would else fail with ErrTooLarge.
+	Cursor *Cursor
+}
+
+// A Cursor is where the next page of one snapshot's plan begins. Plan moves it on. The zero value is the start.
+type Cursor struct {
+	Manifest int // an index in the snapshot's list, or zero after the last page
+}
+
+// nextPage takes whole manifests, and at least one that may match, so every page makes progress.
+func (c *Cursor) nextPage(manifests []iceberg.Manifest, mayMatch test, maxFiles int) []iceberg.Manifest {
+	from := min(max(c.Manifest, 0), len(manifests))
+	files := 0
+	for i := from; i < len(manifests); i++ {
+		if !mayMatch(manifests[i].TimeStats()) {
+			continue
+		}
+		more := manifests[i].Live()
+		if files > 0 && files+more > maxFiles {
+			c.Manifest = i
+			return manifests[from:i]
+		}
+		files += more
+	}
+	c.Manifest = 0
+	return manifests[from:]
 }
 
 // A Planner is safe for concurrent use.
@@ -128,7 +155,11 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 		return nil, err
 	}
 	inHour := func(hour int32) bool { return hour == iceberg.AnyHour || judge(int64(hour)).some }
-	return p.search(ctx, manifests, filter.bind(schema.Columns, r.IgnoreCase), inHour, r.MaxFiles)
+	mayMatch := filter.bind(schema.Columns, r.IgnoreCase)
+	if r.Cursor != nil {
+		return p.search(ctx, r.Cursor.nextPage(manifests, mayMatch, r.MaxFiles), mayMatch, inHour, math.MaxInt)
+	}
+	return p.search(ctx, manifests, mayMatch, inHour, r.MaxFiles)
 }
 
 func (p *Planner) search(ctx context.Context, manifests []iceberg.Manifest, mayMatch test, inHour func(int32) bool, maxFiles int) ([]iceberg.DataFile, error) {
