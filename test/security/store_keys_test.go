@@ -3,6 +3,7 @@ package security
 import (
 	"context"
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -30,6 +30,7 @@ func (w web) borrow(who, table string) (folder string, _ objstore.Store) {
 		w.t.Errorf("the catalog hands out the brokers' own key: %s", text)
 	}
 	cfg.AccessKey, cfg.SecretKey = "", ""
+	cfg.Endpoints = []string{loaded.Config["s3.endpoint"]}
 	cfg.Renew = func(context.Context) (objstore.Keys, error) {
 		c := loaded.Config
 		return objstore.Keys{AccessKey: c["s3.access-key-id"], SecretKey: c["s3.secret-access-key"], Token: c["s3.session-token"]}, nil
@@ -157,6 +158,8 @@ func TestLentKeysEndWithTheirUser(t *testing.T) {
 	table, err := w.Tables().Read(t.Context(), "live.orders")
 	w.must(err)
 
+	_, err = keys.Get(t.Context(), table.Objects[0], objstore.Range{})
+	w.must(err)
 	w.Run("user", "delete", "ana")
 	time.Sleep(promised)
 	var verdict error
@@ -169,5 +172,26 @@ func TestLentKeysEndWithTheirUser(t *testing.T) {
 		}
 		return nil
 	})
-	knownbug.Shows(t, verdict)
+	w.must(verdict)
+}
+
+// Logs what a scanned GiB costs the broker.
+func TestCostOfReadsThroughTheGateway(t *testing.T) {
+	w := startWeb(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	w.must(w.Feed("orders", 1).Send(1))
+	folder, keys := w.borrow(w.addUser("ana", "orders"), "orders")
+	w.must(w.Store().Put(t.Context(), folder+"data/big", make([]byte, 8<<20)))
+	cpu := func() string {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", w.Node("broker-0").PID))
+		w.must(err)
+		return fmt.Sprint(strings.Fields(string(stat))[13:15])
+	}
+	for _, store := range []objstore.Store{w.Store(), keys, w.Store(), keys} {
+		before, began := cpu(), time.Now()
+		for range 128 {
+			_, err := store.Get(t.Context(), folder+"data/big", objstore.Range{})
+			w.must(err)
+		}
+		t.Logf("gateway %v: 1 GiB in %v; the broker's ticks went from %s to %s", store == keys, time.Since(began), before, cpu())
+	}
 }
