@@ -20,7 +20,7 @@ const (
 	// then lose 40% of its CPU, and still be on time.
 	SeatEvents = 40_000
 	// seatPartitions is how many partitions are taken to bring that many, before any have been measured.
-	seatPartitions = 512
+	seatPartitions = 520
 	// fewestSeats is how many brokers write however quiet the cluster is. With two, no death stops every lane.
 	fewestSeats = 2
 )
@@ -180,7 +180,7 @@ func (d *draft) fewestCells() int {
 
 // cellsWanted is how many the partitions call for. Only measured load makes more, and nothing makes fewer.
 func (d *draft) cellsWanted() int {
-	wanted := int(math.Round(float64(len(d.lanes)) / d.cellLanes()))
+	wanted := int(math.Ceil(float64(len(d.lanes)) / d.cellLanes()))
 	return min(max(wanted, d.fewestCells()), d.mostCells())
 }
 
