@@ -23,10 +23,6 @@ const (
 	minSampledBytes = 3 * sampleBytes
 	// Longer values repeat each other at distances that a sample cannot show.
 	maxSampledValueBytes = 48
-	// matchGainPercent is how much smaller matches must make the sample.
-	matchGainPercent = 25
-	// entropyGainPercent is the same for Huffman coding, against plain bytes.
-	entropyGainPercent = 6
 
 	// minGainBytes is what a page must save to repay a table for writer and reader.
 	minGainBytes = 512
@@ -37,7 +33,21 @@ const (
 	rawBlock, compressedBlock = 0, 2
 )
 
+// A payoff says how much smaller a method must make a sample to be worth its time.
+type payoff struct {
+	entropyPercent int // Huffman coding, against plain bytes
+	matchPercent   int // matches, against Huffman coding
+}
+
+var (
+	// A byte that is kept for a week costs as much as 300 ns of CPU, so nearly any gain pays.
+	lastingPayoff = payoff{entropyPercent: 6, matchPercent: 25}
+	// One that a merge replaces within minutes costs 3 ns to move. See journal/encoding-twice.md.
+	lightPayoff = payoff{entropyPercent: 40, matchPercent: 45}
+)
+
 type compressor struct {
+	payoff
 	zstd           *zstd.Encoder
 	huffman        huff0.Scratch
 	codes          huff0.Scratch
@@ -46,6 +56,7 @@ type compressor struct {
 
 func newCompressor() compressor {
 	return compressor{
+		payoff: lastingPayoff,
 		// Random ids have no matches, and without entropy coding they would be
 		// stored at twice their size.
 		zstd: must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
@@ -118,10 +129,10 @@ func (c *compressor) appendMatched(dst, head, body []byte) []byte {
 
 // judge returns the cheapest method that comes near to what zstd made of sample.
 func (c *compressor) judge(sample []byte, zstdBytes, pageBytes int) method {
-	if 100*zstdBytes > (100-entropyGainPercent)*len(sample) || (len(sample)-zstdBytes)*pageBytes < minGainBytes*len(sample) {
+	if 100*zstdBytes > (100-c.entropyPercent)*len(sample) || (len(sample)-zstdBytes)*pageBytes < minGainBytes*len(sample) {
 		return stored
 	}
-	if coded, _, err := huff0.Compress4X(sample, &c.huffman); err != nil || 100*zstdBytes < (100-matchGainPercent)*len(coded) {
+	if coded, _, err := huff0.Compress4X(sample, &c.huffman); err != nil || 100*zstdBytes < (100-c.matchPercent)*len(coded) {
 		return matched
 	}
 	return entropyCoded
