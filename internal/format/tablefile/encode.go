@@ -48,8 +48,11 @@ var encoders = sync.Pool{New: func() any {
 // A habit is what one column's last page showed about it, which spares the next
 // a sample and a vain attempt at a dictionary.
 type habit struct {
-	unique                      bool // a dictionary did not pay
-	barred                      bool // it would have, but for wouldRepeat
+	unique bool // a dictionary did not pay
+	barred bool // it would have, but for wouldRepeat
+	// local says that the barred page went on with a partition. Keys, and what goes with them,
+	// repeat only within one, so the bar ends with it.
+	local bool
 	distinct                    int
 	dictionary, indexes, values verdict
 }
@@ -71,6 +74,7 @@ func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *hab
 	if indexed && c.wouldRepeat(&e.dictionary.values) {
 		indexed = false
 		h.barred = true
+		h.local = r.splitsPartition
 	}
 
 	var s summary

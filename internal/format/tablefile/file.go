@@ -208,6 +208,19 @@ func (f *file) endGroup() {
 
 // ageHabits comes before each page group.
 func (f *file) ageHabits() {
+	f.open.splitsPartition = false
+	newPartition := true
+	if len(f.groups) > 0 {
+		last := f.groups[len(f.groups)-1].Runs
+		f.open.splitsPartition = f.runs[0].Partition == last[len(last)-1].Partition
+		newPartition = f.runs[0].Partition != last[0].Partition
+	}
+	for i := range f.habits {
+		if h := &f.habits[i]; h.local && newPartition {
+			h.barred, h.local = false, false
+		}
+	}
+
 	newFile := len(f.groups) == 0
 	if f.habitAge == habitGroups || newFile && !f.options.Light {
 		clear(f.habits)
