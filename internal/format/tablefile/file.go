@@ -137,9 +137,8 @@ func (f *file) resetGroup() {
 // addRun accounts for rows that were just added to the vectors, and their holes.
 func (f *file) addRun(r Run) {
 	f.extendRuns(r)
-	rows := r.Rows()
-	f.groupRows += rows
-	f.groupBytes += r.Bytes + rowOverhead*int64(rows)
+	f.groupRows += r.Rows()
+	f.groupBytes += r.groupBytes()
 }
 
 // addHole accounts for offsets that have no rows. r does not count them.

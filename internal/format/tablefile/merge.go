@@ -55,6 +55,8 @@ type piece struct {
 	firstRow int
 	memory   int64
 	part     *part
+	// partitionBytes is set in a partition's first piece, to what all of them add to a page group.
+	partitionBytes int64
 }
 
 // PlanMerge plans to join files, given in any order. Each partition's offsets
@@ -88,6 +90,12 @@ func planMerge(layout Layout, footers []*Footer, windowMemory int64) (*Merge, er
 			return nil, fmt.Errorf("tablefile: cannot merge: partition %d reaches offset %d and goes on at %d",
 				p.Partition, last.End, p.First)
 		}
+	}
+	for first, i := 0, 0; i < len(pieces); i++ {
+		if pieces[i].Partition != pieces[first].Partition {
+			first = i
+		}
+		pieces[first].partitionBytes += pieces[i].groupBytes()
 	}
 	m := &Merge{layout: layout, footers: footers, maxPageGroups: maxPageGroups}
 	for len(pieces) > 0 {
@@ -235,17 +243,29 @@ type InputError struct {
 func (e *InputError) Error() string { return fmt.Sprintf("input %d: %v", e.File, e.Err) }
 func (e *InputError) Unwrap() error { return e.Err }
 
+// endsBefore reports whether the open page group should end before p. It avoids splitting
+// a partition, whose keys could then have a dictionary in only one of the parts.
+func (f *file) endsBefore(p piece) bool {
+	if len(f.runs) == 0 {
+		return false
+	}
+	if f.groupBytes+p.groupBytes() > maxGroupBytes || f.groupEntries >= maxGroupEntries {
+		return true
+	}
+	if p.Partition == f.runs[len(f.runs)-1].Partition {
+		return false
+	}
+	wouldSplit := f.groupBytes+p.partitionBytes > maxGroupBytes && p.partitionBytes <= maxGroupBytes
+	return f.groupBytes >= maxGroupBytes*2/3 || wouldSplit && f.groupBytes >= minGroupBytes
+}
+
 func (f *file) addPiece(p piece) {
 	if p.Rows() == 0 {
 		f.addRun(p.Run)
 		return
 	}
-	if len(f.runs) > 0 {
-		newPartition := p.Partition != f.runs[len(f.runs)-1].Partition
-		if newPartition && f.groupBytes >= maxGroupBytes*2/3 || f.groupBytes+p.Bytes+rowOverhead*int64(p.Rows()) > maxGroupBytes ||
-			f.groupEntries >= maxGroupEntries {
-			f.endGroup()
-		}
+	if f.endsBefore(p) {
+		f.endGroup()
 	}
 	for i := range f.vectors {
 		src, from := &p.part.chunks[i], p.part.at[i]

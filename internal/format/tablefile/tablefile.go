@@ -58,6 +58,9 @@ type Run struct {
 // Rows returns the number of events in r.
 func (r Run) Rows() int { return int(int64(r.End-r.First) - r.Holes.Total()) }
 
+// groupBytes returns what r counts for against the bounds of a page group.
+func (r *Run) groupBytes() int64 { return r.Bytes + rowOverhead*int64(r.Rows()) }
+
 // Emptied returns r with each of its rows turned into a hole.
 func (r Run) Emptied(cause hole.Cause) Run {
 	r.Holes = r.Holes.Plus(hole.Count(cause, int64(r.Rows())))
