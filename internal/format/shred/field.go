@@ -23,6 +23,8 @@ type field struct {
 	roundedBy []*fill // see watchSource
 
 	// For JSON.
+	line        int // in its parent's roll
+	roll        roll
 	next, first followers
 	names       [4]pattern // from prefixName on, unless the column has another name
 	prefixes    [prefixByte]string
