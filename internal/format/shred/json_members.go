@@ -245,5 +245,10 @@ func (s *Shredder) emitMember(code op, f *field, end int) {
 	if s.shaped < s.prefixStart {
 		s.literal(s.prefixStart)
 	}
-	s.shape, s.shaped, s.at = append(s.shape, byte(code)|byte(s.prefix)<<opBits, f.shortID), end, end
+	s.shaped, s.at = end, end
+	if first := byte(code) | byte(s.prefix)<<opBits; f.shortID != 0 {
+		s.shape = append(s.shape, first, f.shortID)
+	} else {
+		s.shape = append(append(s.shape, first), f.id...)
+	}
 }
