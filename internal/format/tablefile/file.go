@@ -117,8 +117,7 @@ func (f *file) reset() {
 	f.setOptions(Options{})
 	clear(f.stats)
 	f.cells, f.placed, f.checksum = 0, 0, 0
-	f.survey = survey{placer: f.survey.placer} // for its memory
-	f.survey.placer.sum = 0
+	f.survey = survey{placer: placer{rows: f.survey.placer.rows}}
 	f.err = nil
 }
 

@@ -292,10 +292,9 @@ func (f *file) addPiece(p piece) {
 			f.endGroup()
 		}
 	}
-	rows := p.Rows()
 	for i := range f.vectors {
 		src, from := &p.part.chunks[i], p.part.at[i]
-		p.part.at[i] = src.advance(from, rows)
+		p.part.at[i] = src.Advance(from, p.Rows())
 		s := span{src, from, p.part.at[i]}
 		f.spans[i] = append(f.spans[i], s)
 		// Text can be far longer than its event: an enum's symbol is only a number there.

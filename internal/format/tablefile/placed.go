@@ -5,7 +5,6 @@ package tablefile
 // those entries. The placed sum shows that, at a tenth of the cost. See journal/placed-sum.md.
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -17,10 +16,6 @@ import (
 type placer struct {
 	sum  uint64
 	rows []uint64 // the key of each row of the open page group; all are odd, so no bit of a hash is lost
-
-	// The levels of its last column that lay in a list, and the key of each entry.
-	reps    []uint8
-	entries []uint64
 }
 
 // addColumn takes a page group's columns in order. hashes has one for each of v's values,
@@ -29,73 +24,38 @@ func (p *placer) addColumn(v *column.Vector, hashes []uint64) {
 	switch {
 	case v.Leaf.Lo == partitionLeaf:
 		p.rows = append(p.rows[:0], hashes...)
-		p.reps = p.reps[:0]
 	case v.Leaf.Lo == offsetLeaf:
 		for i, h := range hashes {
 			p.rows[i] = cellHash(0, p.rows[i]+h) | 1
 			p.sum += p.rows[i]
 		}
-	case len(hashes) == len(v.Def):
-		p.sum += sumProducts(p.keysOf(v), hashes)
-	default:
-		p.sum += sumEntries(v, p.keysOf(v), hashes)
-	}
-}
-
-// keysOf returns the key of each of v's entries. The columns of one list have the same, and are neighbours.
-func (p *placer) keysOf(v *column.Vector) []uint64 {
-	if v.Leaf.Rep == 0 || len(v.Def) == len(p.rows) {
-		return p.rows
-	}
-	if bytes.Equal(v.Rep, p.reps) {
-		return p.entries
-	}
-	p.reps = append(p.reps[:0], v.Rep...)
-	p.entries = slices.Grow(p.entries[:0], len(v.Rep))[:len(v.Rep)]
-	entries, rows := p.entries, p.rows
-	row, key := 0, uint64(0)
-	for e, rep := range v.Rep {
-		// No branch, because where a list ends cannot be predicted.
-		begins := maskIf(rep == 0)
-		key = (key*goldenRatio+2*uint64(rep))&^begins | rows[min(row, len(rows)-1)]&begins
-		row += int(begins & 1)
-		entries[e] = key
-	}
-	return entries
-}
-
-// maskIf returns all ones or all zeros.
-func maskIf(condition bool) uint64 {
-	var bit uint64
-	if condition {
-		bit = 1
-	}
-	return -bit
-}
-
-func sumProducts(keys, hashes []uint64) (sum uint64) {
-	for i, key := range keys[:len(hashes)] {
-		sum += key * hashes[i]
-	}
-	return sum
-}
-
-// sumEntries returns what a column with nulls adds to a placed sum.
-func sumEntries(v *column.Vector, keys, hashes []uint64) (sum uint64) {
-	const stride = 8
-	nullHash, present := cellHash(-v.Leaf.ID, 0)|1, v.Leaf.Def
-	hashes = append(hashes, 0) // for the nulls after the last value to read
-	value := 0
-	for at := 0; at < len(v.Def); at += stride {
-		defs := v.Def[at:min(at+stride, len(v.Def))]
-		// Nulls of level zero add nothing, and a sparse column has little else.
-		if len(defs) == stride && le.Uint64(defs) == 0 {
-			continue
+	case len(hashes) == len(p.rows) && len(v.Def) == len(p.rows):
+		var sum uint64
+		for i, key := range p.rows[:len(hashes)] {
+			sum += key * hashes[i]
 		}
-		for e, key := range keys[at:][:len(defs)] {
-			isValue := maskIf(defs[e] == present)
-			sum += key * (hashes[value]&isValue | nullHash*uint64(defs[e])&^isValue)
-			value += int(isValue & 1)
+		p.sum += sum
+	default:
+		p.sum += sumEntries(v, hashes, p.rows)
+	}
+}
+
+// sumEntries returns what a column with nulls or lists adds to a placed sum.
+func sumEntries(v *column.Vector, hashes, rows []uint64) (sum uint64) {
+	nullHash, present := cellHash(-v.Leaf.ID, 0)|1, v.Leaf.Def
+	row, value, key := 0, 0, uint64(0)
+	for e, def := range v.Def {
+		if e < len(v.Rep) && v.Rep[e] > 0 {
+			key = key*goldenRatio + 2*uint64(v.Rep[e])
+		} else {
+			key = rows[row]
+			row++
+		}
+		if def == present {
+			sum += key * hashes[value]
+			value++
+		} else {
+			sum += key * nullHash * uint64(def)
 		}
 	}
 	return sum

@@ -100,10 +100,10 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	v[commitTimeLeaf].AddNumber(0, commitMillis*1000)
 	w.addTimestamp(r)
 	addNullable(&v[keyLeaf], 0, r.Key)
-	schemas := w.addHeaders(r.Headers)
-	w.setKey(r.Key, schemas.key)
+	w.addHeaders(r.Headers)
+	w.setKey(r)
 	w.shredder.CommitMs = commitMillis
-	w.addValue(r.Value, schemas.value, commitMillis)
+	w.addValue(r.Value, SchemaHeader(r.Headers), commitMillis)
 
 	w.file.addRun(run)
 	if w.groupIsFull() {
@@ -180,31 +180,22 @@ func (w *Writer) advance(run Run) error {
 }
 
 // SchemaHeader returns the value of the last shred.SchemaHeader, or nil.
-func SchemaHeader(headers record.Headers) []byte {
-	var schemas schemaHeaders
+func SchemaHeader(headers record.Headers) []byte { return lastHeader(headers, shred.SchemaHeader) }
+
+func lastHeader(headers record.Headers, name string) (last []byte) {
 	for key, value := range headers.All() {
-		schemas.note(key, value)
+		if string(key) == name {
+			last = value
+		}
 	}
-	return schemas.value
-}
-
-// schemaHeaders are the values of the last headers that name an event's schemas.
-type schemaHeaders struct{ key, value []byte }
-
-func (s *schemaHeaders) note(key, value []byte) {
-	switch string(key) {
-	case shred.KeySchemaHeader:
-		s.key = value
-	case shred.SchemaHeader:
-		s.value = value
-	}
+	return last
 }
 
 // setKey tells the shredders of the key that goes with the next value.
-func (w *Writer) setKey(key, schemaHeader []byte) {
+func (w *Writer) setKey(r *record.Record) {
 	for _, s := range [...]*shred.Shredder{w.shredder, w.earlier} {
 		if s != nil && s.ReadsKeys() {
-			s.SetKey(key, schemaHeader)
+			s.SetKey(r.Key, lastHeader(r.Headers, shred.KeySchemaHeader))
 		}
 	}
 }
@@ -262,11 +253,10 @@ func (w *Writer) addTimestamp(r *record.Record) {
 	}
 }
 
-func (w *Writer) addHeaders(headers record.Headers) (schemas schemaHeaders) {
+func (w *Writer) addHeaders(headers record.Headers) {
 	v := w.file.vectors
 	rep := uint8(0)
 	for key, value := range headers.All() {
-		schemas.note(key, value)
 		var rawKey []byte
 		if !utf8.Valid(key) {
 			// Engines read the key as text, and consumers need its bytes.
@@ -286,7 +276,6 @@ func (w *Writer) addHeaders(headers record.Headers) (schemas schemaHeaders) {
 			v[leaf].AddLevels(0, emptyList)
 		}
 	}
-	return schemas
 }
 
 func addNullable(v *column.Vector, rep uint8, b []byte) {

@@ -1,0 +1,3 @@
+package fold
+import "testing"
+func otherSample(tb testing.TB, n int) sample { return traffics[n].sample(tb, 44) }
