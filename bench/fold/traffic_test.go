@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -124,6 +125,24 @@ func (t traffic) sample(tb testing.TB, folds int) sample {
 		s.folds = append(s.folds, pack(fold))
 	}
 	return s
+}
+
+func TestOtherTrafficIsTypedAndComesBack(t *testing.T) {
+	for _, traffic := range traffics {
+		s := traffic.sample(t, 1)
+		files, _, typed := s.fold(t, newWriter(t, s.layout))
+		if traffic.fields > 0 && typed != int64(s.events) {
+			t.Errorf("%s: %d of %d rows are typed", s.name, typed, s.events)
+		}
+		var got []tablefile.Event
+		scan(t, files, func(e *tablefile.Event) error {
+			got = append(got, tablefile.Event{Record: record.Record{Value: bytes.Clone(e.Value)}})
+			return nil
+		})
+		if !slices.EqualFunc(got, s.folds[0], func(a, b tablefile.Event) bool { return bytes.Equal(a.Value, b.Value) }) {
+			t.Errorf("%s: other values came back", s.name)
+		}
+	}
 }
 
 // BenchmarkTraffic folds and merges topics that nothing was tuned to.

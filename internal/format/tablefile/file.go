@@ -119,6 +119,9 @@ func (f *file) reset() {
 	f.cells, f.placed, f.checksum = 0, 0, 0
 	f.survey = survey{placer: f.survey.placer} // for its memory
 	f.survey.placer.sum = 0
+	if f.err != nil {
+		clear(f.habits) // one of them may be what was spoiled
+	}
 	f.err = nil
 }
 

@@ -40,6 +40,13 @@ type window struct {
 	pieces []piece // in output order
 }
 
+func (w *window) memory() (bytes int64) {
+	for _, p := range w.pieces {
+		bytes += p.memory
+	}
+	return bytes
+}
+
 // A part is the rows of one input page group that fall into one window. Inputs
 // and output are sorted alike, so those rows are adjacent.
 type part struct {
@@ -119,13 +126,9 @@ func (m *Merge) Widened(spareBytes int64) (wider *Merge, usedBytes int64) {
 		return m, 0
 	}
 	for _, w := range wider.windows {
-		var memory int64
-		for _, p := range w.pieces {
-			memory += p.memory
-		}
-		usedBytes = max(usedBytes, memory-m.windowMemory)
+		usedBytes = max(usedBytes, w.memory()-m.windowMemory)
 	}
-	return wider, min(usedBytes, spareBytes)
+	return wider, min(usedBytes, spareBytes) // one run may be larger than any window
 }
 
 // decodedBytes counts a page group each time that it is read.
