@@ -183,6 +183,8 @@ type serializer struct {
 	*rapid.T
 	comma, colon string
 	ascii        bool
+	// wroteID is set once a double is spelled as a 64-bit integer that it is not. That may be an id, so it must not be rounded.
+	wroteID *bool
 }
 
 func (s serializer) value(n *column.Node) string {
@@ -213,7 +215,11 @@ func (s serializer) value(n *column.Node) string {
 		return fmt.Sprint(rapid.Int64().Draw(s.T, "integer")) + rapid.SampledFrom([]string{"", "", ".0"}).Draw(s.T, "fraction")
 	case column.Double:
 		f := rapid.OneOf(rapid.Float64Range(-1e300, 1e300), rapid.Float64Range(-200, 200)).Draw(s.T, "number")
-		return strconv.FormatFloat(f, rapid.SampledFrom([]byte("ffgE")).Draw(s.T, "format"), rapid.IntRange(-1, 18).Draw(s.T, "digits"), 64)
+		text := strconv.FormatFloat(f, rapid.SampledFrom([]byte("ffgE")).Draw(s.T, "format"), rapid.IntRange(-1, 18).Draw(s.T, "digits"), 64)
+		if id, err := strconv.ParseInt(text, 10, 64); err == nil && new(big.Float).SetInt64(id).Cmp(big.NewFloat(float64(id))) != 0 {
+			*s.wroteID = true
+		}
+		return text
 	case column.String:
 		return s.quote(rapid.String().Draw(s.T, "text"))
 	}
@@ -244,9 +250,13 @@ func TestJSONOfAnySerializerIsTypedAndAgreesWithEncodingJSON(t *testing.T) {
 	tb := newTable(t, schemaFile(t, 1, shred.JSON, "all.json"))
 	rapid.Check(t, func(t *rapid.T) {
 		s := serializer{t, rapid.SampledFrom([]string{",", ", ", ",\n  "}).Draw(t, "comma"),
-			rapid.SampledFrom([]string{":", ": ", " : "}).Draw(t, "colon"), rapid.Bool().Draw(t, "ascii")}
+			rapid.SampledFrom([]string{":", ": ", " : "}).Draw(t, "colon"), rapid.Bool().Draw(t, "ascii"), new(bool)}
 		value := []byte(s.value(tb.tree.Root))
-		if result := agreeOnJSON(t, tb, value); result.Shape == nil {
+		result := agreeOnJSON(t, tb, value)
+		switch {
+		case *s.wroteID && !bytes.HasSuffix(result.Unfit, []byte("not a number that fits a double")):
+			t.Fatalf("%s has an integer that a double would round, and the error %q", value, result.Unfit)
+		case !*s.wroteID && result.Shape == nil:
 			t.Fatalf("%s is kept whole: %q", value, result.Unfit)
 		}
 		agreeOnJSON(t, tb, mutate(t, value))
