@@ -43,7 +43,7 @@ var (
 	// A byte that is kept for a week costs as much as 300 ns of CPU, so nearly any gain pays.
 	lastingPayoff = payoff{entropyPercent: 6, matchPercent: 25}
 	// One that a merge replaces within minutes costs 3 ns to move. See journal/encoding-twice.md.
-	lightPayoff = payoff{entropyPercent: 40, matchPercent: 45}
+	lightPayoff = payoff{entropyPercent: 60, matchPercent: 60}
 )
 
 type compressor struct {

@@ -26,7 +26,8 @@ const (
 type dictionary struct {
 	values   column.Vector // without levels
 	indexes  []int32
-	quarters int // the share of distinct values that is allowed
+	strict   bool // strings too need four values for each that is distinct
+	quarters int  // the share of distinct values that is allowed
 
 	keys  []key   // of each distinct value
 	slots []int32 // an open-addressed table of indexes, plus one
@@ -59,7 +60,7 @@ func (d *dictionary) build(v *column.Vector, more []span, values int, h *habit) 
 	d.resize(max(firstSlots, 1<<bits.Len(uint(4*min(h.distinct, values)))))
 
 	// Integers have deltas to fall back on, which are better than a large dictionary.
-	if d.quarters = 1; v.Leaf.HoldsBytes || floating(v.Leaf) {
+	if d.quarters = 1; !d.strict && (v.Leaf.HoldsBytes || floating(v.Leaf)) || v.Leaf.Lo == shapeLeaf {
 		d.quarters = 3
 	}
 	for _, s := range more {

@@ -101,7 +101,7 @@ func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *hab
 	}
 	header.plainBytes = len(e.page) + len(text)
 	switch {
-	case h.barred: // its values repeat, if too far apart for a sample to show it
+	case h.barred && !e.dictionary.strict: // its values repeat, if too far apart for a sample to show it
 		e.compressed = e.appendMatched(e.compressed[:0], e.page, text)
 	case len(text) == 0:
 		e.compressed = e.appendFrame(e.compressed[:0], nil, e.page, values, verdict)

@@ -222,6 +222,7 @@ func (f *file) encodeGroup() (data []byte, memory int64) {
 	defer encoders.Put(e)
 	e.group = e.group[:0]
 	e.payoff = lastingPayoff
+	e.dictionary.strict = f.options.Light
 	if f.options.Light {
 		e.payoff = lightPayoff
 	}
