@@ -266,3 +266,17 @@ func TestManyCompactorsOnASlowStoreMoveNothingAndWriteLittle(t *testing.T) {
 		}
 	})
 }
+
+func TestThriftyCompactorsMakeFewerFilesWithinThePromisedLag(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		topics := s.mixed(nil)
+		first := s.start("x", func(cfg *Config) { cfg.Thrifty = true })
+		s.start("y", func(cfg *Config) { cfg.Thrifty = true })
+		s.flowOnTime(time.Minute, topics...)
+		if wide, small := len(s.audit[topics[0].ID].files), len(s.audit[topics[1].ID].files); wide > 3*13 || small > 9 {
+			s.t.Errorf("in a minute three bands made %d files, and a small table %d", wide, small)
+		}
+		slownesses["store"](first)
+		s.flowOnTime(20*time.Second, topics...)
+	})
+}

@@ -42,14 +42,17 @@ type scene struct {
 	audit audit
 
 	valueOf func(*topic.Topic, int32, record.Offset) []byte
-	deleted map[topic.ID]map[int32]record.Offset // the starts that DeleteRecords was asked for
+	// segmentNames returns those under which a segment is stored. Entries have the first.
+	segmentNames func(base string) []string
+	deleted      map[topic.ID]map[int32]record.Offset // the starts that DeleteRecords was asked for
 }
 
 func newScene(t *testing.T, seed uint64) *scene {
 	s := &scene{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.NewMemory(), store: objstore.NewMemory(), grace: time.Hour,
 		lanes: map[lane.ID]bool{}, sent: map[topic.ID]map[int32][]int64{},
-		valueOf: valueOf, deleted: map[topic.ID]map[int32]record.Offset{},
+		segmentNames: func(base string) []string { return []string{segment.Folder + base} },
+		valueOf:      valueOf, deleted: map[topic.ID]map[int32]record.Offset{},
 	}
 	var err error
 	s.member, err = cluster.Join(t.Context(), s.catalog, s.store)
@@ -99,7 +102,8 @@ func (s *scene) send(topics ...*topic.Topic) string {
 			s.sent[t.ID][partition] = append(s.sent[t.ID][partition], time.Now().UnixMilli())
 		}
 	}
-	name, data := segment.Folder+s.member.NewName(), []byte(nil)
+	names := s.segmentNames(s.member.NewName())
+	name, data := names[0], []byte(nil)
 	offers := map[lane.ID]lane.Offer{}
 	for _, id := range slices.Sorted(maps.Keys(records)) {
 		block, offer := segment.Block{Lane: uint32(id)}, lane.Offer{Block: segment.Ref{Segment: name, Offset: int64(len(data))}}
@@ -117,7 +121,9 @@ func (s *scene) send(topics ...*topic.Topic) string {
 		offers[id] = offer
 		s.lanes[id] = true
 	}
-	s.must(s.store.Put(ctx, name, data))
+	for _, name := range names {
+		s.must(s.store.Put(ctx, name, data))
+	}
 	_, err := lanetest.Commit(ctx, s.catalog, offers)
 	s.must(err)
 	return name

@@ -35,6 +35,8 @@ type pacer struct {
 	origin time.Time  // of the band's clock
 	leader index.Band // whose turns it shares
 
+	thrifty bool // see Config
+
 	intervals   map[topic.ID]interval // of the tables that were caught up when they were last folded
 	measuredAt  time.Duration         // when tails were last measured, by the clock
 	slowLayouts slowLayouts
@@ -47,8 +49,8 @@ type pacer struct {
 
 // newPacer shifts each band's clock, so that bands take turns and do not all want
 // memory, cores and the store at the same moment. began is the same for all bands.
-func newPacer(id index.Band, began time.Time) *pacer {
-	return &pacer{origin: began.Add(-shiftOf(id)), leader: id, intervals: map[topic.ID]interval{}}
+func newPacer(id index.Band, began time.Time, thrifty bool) *pacer {
+	return &pacer{origin: began.Add(-shiftOf(id)), leader: id, thrifty: thrifty, intervals: map[topic.ID]interval{}}
 }
 
 func shiftOf(id index.Band) time.Duration {
@@ -66,6 +68,14 @@ func (p *pacer) follow(leader index.Band) {
 
 func (p *pacer) clock() time.Duration { return time.Since(p.origin) }
 
+// roundLength is how long a round may take without being behind. Thrifty ones have twice the events.
+func (p *pacer) roundLength() time.Duration {
+	if p.thrifty {
+		return Period * 3 / 2
+	}
+	return Period
+}
+
 // untilNextRound takes the clock at which the last one began.
 func (p *pacer) untilNextRound(began time.Duration) time.Duration {
 	return began.Truncate(Period) + Period - p.clock()
@@ -79,7 +89,7 @@ func (p *pacer) isDue(t *topic.Topic, topics int, now time.Duration) bool {
 
 // caughtUp lets a table rest until its next interval.
 func (p *pacer) caughtUp(t *table) {
-	p.intervals[t.ID] = interval{servedAt: t.dueAt, fill: fillTime(t.sources)}
+	p.intervals[t.ID] = interval{servedAt: t.dueAt, fill: fillTime(t.sources), thrifty: p.thrifty}
 }
 
 // restsLong reports whether a table is resting, and may do so for longer than the default lag.

@@ -7,8 +7,8 @@ import (
 )
 
 // Overdue is how long a round may go without proposing a file before another compactor had better do it.
-// With rounds that long, a table lags by about 10 s.
-const Overdue = 3 * time.Second
+// With rounds that long, a table lags by about 10 s. Thrifty rounds get longer.
+const Overdue = Period + 500*time.Millisecond
 
 // A Progress tells others how the folding of one band goes, and lets them end it.
 type Progress struct {
@@ -22,9 +22,10 @@ type Progress struct {
 
 // A loop is how one series of rounds keeps time.
 type loop struct {
-	since  time.Time // when its round began or last proposed; zero between rounds
-	missed bool      // this round has been overdue
-	misses int       // so have this many before it, in a row
+	limit  time.Duration // its Overdue
+	since  time.Time     // when its round began or last proposed; zero between rounds
+	missed bool          // this round has been overdue
+	misses int           // so have this many before it, in a row
 }
 
 // Finish lets no more rounds begin, and reports whether the last has ended.
@@ -53,7 +54,7 @@ func (p *Progress) IsOverdue() bool {
 	return false
 }
 
-func (l *loop) isOverdue() bool { return !l.since.IsZero() && time.Since(l.since) > Overdue }
+func (l *loop) isOverdue() bool { return !l.since.IsZero() && time.Since(l.since) > l.limit }
 
 // beginRound reports whether one may begin.
 func (p *Progress) beginRound(b *band) bool {
@@ -66,7 +67,7 @@ func (p *Progress) beginRound(b *band) bool {
 		p.loops = map[*band]*loop{}
 	}
 	if p.loops[b] == nil {
-		p.loops[b] = new(loop)
+		p.loops[b] = &loop{limit: Overdue - Period + b.pacer.roundLength()}
 	}
 	p.loops[b].since = time.Now()
 	return true
@@ -87,10 +88,12 @@ func (p *Progress) endRound(b *band) {
 	defer p.mu.Unlock()
 	l := p.loops[b]
 	if l.missed || l.isOverdue() {
-		*l = loop{misses: l.misses + 1}
+		l.misses++
 	} else {
-		*l = loop{}
+		l.misses = 0
 	}
+	l.missed = false
+	l.since = time.Time{}
 }
 
 func (p *Progress) forget(b *band) {

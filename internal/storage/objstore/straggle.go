@@ -1,0 +1,112 @@
+package objstore
+
+// An object's name decides which part of the store holds it. If that part hangs, so does every hedge
+// and retry of a call. A caller that could use another name asks to be told early.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// stragglingPerMiB is added to a caller's patience.
+	stragglingPerMiB = 100 * time.Millisecond
+	// A call is no straggler until it has taken stragglingRatio times as long as any of the last few of its class.
+	stragglingRatio = 2
+	// quickAnswer is several times what a healthy store takes.
+	quickAnswer = 500 * time.Millisecond
+	// A node with no other call to compare with makes a probe, once in stragglerProbeEvery.
+	stragglerProbeEvery = 3 * time.Second
+)
+
+// ErrStraggling means that a call was given up because it took long while others were quick. A PUT may still take effect.
+var ErrStraggling = errors.New("objstore: no answer for this object, while the store answers for others")
+
+type patienceKey struct{}
+
+// Impatient lets a Watched end each call with ErrStraggling once patience has passed. Zero takes that back.
+//
+// That never happens while the store is slow for all. But the caller should be more patient with each try.
+func Impatient(ctx context.Context, patience time.Duration) context.Context {
+	return context.WithValue(ctx, patienceKey{}, patience)
+}
+
+// stragglers tells calls that hang from a store that is slow.
+type stragglers struct {
+	store Store
+
+	mu     sync.Mutex
+	recent map[class][]time.Duration // of the last rememberedAnswers
+	// quickBegan is when the youngest call began that was answered within quickAnswer.
+	quickBegan time.Time
+	probed     time.Time
+}
+
+// watch times one call, which uses the context that it returns. end takes the call's error, and gives the one to return.
+func (s *stragglers) watch(ctx context.Context, op Op, size int64) (_ context.Context, end func(error) error) {
+	began, kind := time.Now(), classOf(op, size)
+	patience, _ := ctx.Value(patienceKey{}).(time.Duration)
+	if patience == 0 {
+		return ctx, func(err error) error {
+			s.note(kind, began, err)
+			return err
+		}
+	}
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	watchdog := time.AfterFunc(patience+perMiB(stragglingPerMiB, size), func() {
+		for !s.isStraggling(ctx, kind, began) {
+			if sleep(ctx, overdueCheckEvery) != nil {
+				return
+			}
+		}
+		cancel(ErrStraggling)
+	})
+	return ctx, func(err error) error {
+		watchdog.Stop()
+		cancel(nil)
+		s.note(kind, began, err)
+		if !isAnswer(err) && errors.Is(context.Cause(ctx), ErrStraggling) {
+			return ErrStraggling
+		}
+		return err
+	}
+}
+
+func (s *stragglers) note(kind class, began time.Time, err error) {
+	if !isAnswer(err) {
+		return
+	}
+	took := time.Since(began)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.recent == nil {
+		s.recent = map[class][]time.Duration{}
+	}
+	recent := append(s.recent[kind], took)
+	s.recent[kind] = recent[max(0, len(recent)-rememberedAnswers):]
+	if took < quickAnswer && began.After(s.quickBegan) {
+		s.quickBegan = began
+	}
+}
+
+func (s *stragglers) isStraggling(ctx context.Context, kind class, began time.Time) bool {
+	s.mu.Lock()
+	usual := slices.ContainsFunc(s.recent[kind], func(took time.Duration) bool { return time.Since(began) < stragglingRatio*took })
+	othersQuick := s.quickBegan.After(began.Add(-sameMoment))
+	mustProbe := !usual && !othersQuick && time.Since(s.probed) >= stragglerProbeEvery
+	if mustProbe {
+		s.probed = time.Now()
+	}
+	s.mu.Unlock()
+
+	if mustProbe {
+		ctx, cancel := context.WithTimeout(ctx, quickAnswer)
+		defer cancel()
+		return isAnswer(probeRead(ctx, s.store))
+	}
+	return !usual && othersQuick
+}
