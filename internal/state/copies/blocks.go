@@ -11,10 +11,8 @@ package copies
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,7 +65,7 @@ type Block struct {
 }
 
 // ReadBlocks reads blocks of one segment with a single GET, so they should lie close together.
-// It turns to the other copies only for those that are missing or damaged, or if the named one straggles.
+// It turns to the other copies only for those that are missing or damaged.
 func ReadBlocks(ctx context.Context, store objstore.Store, refs ...segment.Ref) []Block {
 	named := refs[0].Segment
 	blocks := readFrom(ctx, store, named, refs)
@@ -115,11 +113,7 @@ func readFrom(ctx context.Context, store objstore.Store, object string, refs []s
 		start = min(start, ref.Offset)
 		end = max(end, ref.Offset+ref.Length)
 	}
-	span := objstore.Range{Offset: start, Length: end - start}
-	data, err := store.Get(ctx, object, span)
-	if errors.Is(err, objstore.ErrStraggling) {
-		data, object, err = readAny(ctx, store, object, span)
-	}
+	data, err := store.Get(ctx, object, objstore.Range{Offset: start, Length: end - start})
 
 	blocks := make([]Block, len(refs))
 	for i, ref := range refs {
@@ -136,29 +130,4 @@ func readFrom(ctx context.Context, store objstore.Store, object string, refs []s
 		blocks[i] = Block{Stored: stored, From: object}
 	}
 	return blocks
-}
-
-// readAny asks for all copies of a segment at once, and takes the first that comes. An error is the named copy's.
-func readAny(ctx context.Context, store objstore.Store, named string, span objstore.Range) (data []byte, from string, err error) {
-	ctx, cancel := context.WithCancel(objstore.Impatient(ctx, 0))
-	defer cancel()
-	var first sync.Once
-	var reads sync.WaitGroup
-	var namedErr error
-	for _, name := range append(segment.OtherNames(named), named) {
-		reads.Go(func() {
-			got, err := store.Get(ctx, name, span)
-			if err == nil {
-				first.Do(func() { data, from = got, name })
-				cancel()
-			} else if name == named {
-				namedErr = err
-			}
-		})
-	}
-	reads.Wait()
-	if from == "" {
-		return nil, named, namedErr
-	}
-	return data, from, nil
 }

@@ -25,13 +25,25 @@ const (
 // ErrStraggling means that a call was given up because it took long while others were quick. A PUT may still take effect.
 var ErrStraggling = errors.New("objstore: no answer for this object, while the store answers for others")
 
-type patienceKey struct{}
+// An impatience travels in the context, so it passes through every Store that wraps another.
+type impatience struct {
+	patience time.Duration
+	tell     func() // in place of ending the call, unless it is nil
+}
+
+type impatienceKey struct{}
 
 // Impatient lets a Watched end each call with ErrStraggling once patience has passed. Zero takes that back.
 //
 // That never happens while the store is slow for all. But the caller should be more patient with each try.
 func Impatient(ctx context.Context, patience time.Duration) context.Context {
-	return context.WithValue(ctx, patienceKey{}, patience)
+	return OnStraggling(ctx, patience, nil)
+}
+
+// OnStraggling is Impatient for a caller that lets the call go on, and tries something else beside it.
+// tell is called at most once for each call, before that returns, and must not wait.
+func OnStraggling(ctx context.Context, patience time.Duration, tell func()) context.Context {
+	return context.WithValue(ctx, impatienceKey{}, impatience{patience, tell})
 }
 
 // stragglers tells calls that hang from a store that is slow.
@@ -48,8 +60,8 @@ type stragglers struct {
 // watch times one call, which uses the context that it returns. end takes the call's error, and gives the one to return.
 func (s *stragglers) watch(ctx context.Context, op Op, size int64) (_ context.Context, end func(error) error) {
 	began, kind := time.Now(), classOf(op, size)
-	patience, _ := ctx.Value(patienceKey{}).(time.Duration)
-	if patience == 0 {
+	caller, _ := ctx.Value(impatienceKey{}).(impatience)
+	if caller.patience == 0 {
 		return ctx, func(err error) error {
 			s.note(kind, began, err)
 			return err
@@ -57,17 +69,25 @@ func (s *stragglers) watch(ctx context.Context, op Op, size int64) (_ context.Co
 	}
 
 	ctx, cancel := context.WithCancelCause(ctx)
-	watchdog := time.AfterFunc(patience+perMiB(stragglingPerMiB, size), func() {
+	done := make(chan struct{})
+	watchdog := time.AfterFunc(caller.patience+perMiB(stragglingPerMiB, size), func() {
+		defer close(done)
 		for !s.isStraggling(ctx, kind, began) {
 			if sleep(ctx, overdueCheckEvery) != nil {
 				return
 			}
 		}
-		cancel(ErrStraggling)
+		if caller.tell != nil {
+			caller.tell()
+		} else {
+			cancel(ErrStraggling)
+		}
 	})
 	return ctx, func(err error) error {
-		watchdog.Stop()
 		cancel(nil)
+		if !watchdog.Stop() {
+			<-done
+		}
 		s.note(kind, began, err)
 		if !isAnswer(err) && errors.Is(context.Cause(ctx), ErrStraggling) {
 			return ErrStraggling

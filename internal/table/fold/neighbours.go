@@ -121,7 +121,7 @@ func (j *jointReads) send(name string) {
 }
 
 func (j *jointReads) serve(name string, all objstore.Range, wishes []*wish) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(wishes[0].ctx))
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var left atomic.Int64
 	for _, w := range wishes {
