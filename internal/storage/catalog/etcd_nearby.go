@@ -92,7 +92,7 @@ func (n *nearby) query(ctx context.Context, usual *route, req *pb.TxnRequest) *p
 	defer unbind()
 	began := time.Now()
 	resp, err := n.member.kv().Txn(attempt, req)
-	n.noteRead(began)
+	_ = began
 	if err != nil && ctx.Err() == nil && !permanent(err) {
 		n.rest()
 	}
