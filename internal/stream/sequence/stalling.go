@@ -13,7 +13,7 @@ const (
 	stallingLoss = 20
 	// longUploads is how many of a mate's uploads a writer's must take to be claimed late. That adds a PUT to its
 	// producers' wait, and twice as much once their requests in flight are used up. A shorter hold-up costs less.
-	longUploads = 2.5
+	longUploads = 0
 	// wellRatio is how many times less a broker must lose to count as well beside another.
 	wellRatio = 3
 	// lossLife is how long a Loss says anything about its broker.
