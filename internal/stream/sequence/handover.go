@@ -55,7 +55,7 @@ type handover struct {
 
 func (t *tenure) considerHandover() {
 	self, hinted := t.s.cfg.Broker, t.b.hinted()
-	if hinted == self || t.b.takeover.keepsFrom(hinted) {
+	if hinted == self || t.b.takeover.keepsFrom(hinted) || t.stalls(hinted) && !t.s.draining.Load() {
 		t.handover = handover{}
 		return
 	}

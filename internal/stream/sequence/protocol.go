@@ -20,7 +20,7 @@ package sequence
 // A writer PUTs each segment once, and never a claim alone. Whenever a claim is not in the
 // writer's segment, the sequencer stores it. So a cut asks nothing of writers: the sequencer
 // opens a term, claims their offers again, and sends each a new Claim, which replaces the last.
-// The writer that caused the cut is Deferred, and is claimed only once it has stored.
+// The writer that caused the cut is Deferred, and is claimed only once it has stored. So is one whose broker stalls.
 //
 // # Finding the sequencer
 //
@@ -165,6 +165,7 @@ type Offer struct {
 	Band    lane.Band
 	Segment string // the name of copy 0
 	Broker  int32  // the writer's
+	Loss    Loss   // that broker's, as of this sending
 	// Era is one that the writer knew before it began the PUT. It is the same each time that the offer is sent.
 	Era    cluster.Era
 	Blocks []Block // in the order of their lanes, one for each at most
