@@ -108,7 +108,7 @@ func (m *Meter) Run(ctx context.Context, from Sources) {
 	var reportedAt time.Time
 	for {
 		tick := idleTick
-		if m.seated.Load() && h.hasTraffic(time.Now()) {
+		if m.seated.Load() {
 			tick = workingTick
 		}
 		stalls, err := watchStalls(ctx, tick)

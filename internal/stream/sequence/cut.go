@@ -51,7 +51,7 @@ func (t *tenure) cutIfHeldUp() {
 
 // holdsUpOthers reports whether another writer has run out of patience behind an open entry.
 func (t *tenure) holdsUpOthers(i int) bool {
-	if time.Since(t.open[i].made) < minPatience || time.Now().Before(t.patientUntil) {
+	if time.Since(t.open[i].made) < minPatience && !Trial("cuts") || time.Now().Before(t.patientUntil) {
 		return false
 	}
 	// If one writer after another is slow, the cause is not theirs, and cuts would only add to it.
@@ -79,6 +79,9 @@ func (o *offer) isImpatient(since time.Time, factor int) bool {
 	}
 	// Its own upload is the first sign of a store that has just become slow for all.
 	patience := min(time.Duration(factor)*max(o.member.record.patience(), o.stored.Sub(o.arrived)), maxPatience)
+	if Trial("cuts") {
+		patience = 60 * time.Millisecond
+	}
 	return min(time.Since(o.stored), time.Since(since)) >= patience
 }
 

@@ -42,7 +42,7 @@ func (t *tenure) wellBeside(loss Loss) int32 {
 
 // isInDoubt reports whether a claim that m had before its PUT would probably hold up others.
 func (t *tenure) isInDoubt(m *member) bool {
-	return m.record.isOnProbation() || t.wellBeside(m.loss) != Nobody
+	return m.record.isOnProbation() || Trial("late") && t.wellBeside(m.loss) != Nobody
 }
 
 // stalls reports whether a broker writes this band, and stalls beside this one.
@@ -58,7 +58,7 @@ func (t *tenure) stalls(broker int32) bool {
 // handOverIfStalling does not wait for the open claims, since it would take long over them. Their writers offer them again.
 func (t *tenure) handOverIfStalling() {
 	self, well := t.s.cfg.Broker, t.wellBeside(LossOf(t.s.cfg.Lost()))
-	if well == Nobody || well == self {
+	if well == Nobody || well == self || !Trial("hand") {
 		t.stallingSince = time.Time{}
 		return
 	}
