@@ -71,7 +71,7 @@ func (t *tenure) tryClaim(o *offer) bool {
 			return true
 		}
 	}
-	if o.doubtful || !t.mayClaim() || !o.report.Stored && t.isInDoubt(o.member) {
+	if o.doubtful || !t.mayClaim() || !o.report.Stored && t.isInDoubt(o.member) && !t.hasHadTime(o) {
 		return false
 	}
 	if _, open := t.s.cfg.Cluster.CurrentEra(); !open {
