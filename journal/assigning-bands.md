@@ -1,5 +1,7 @@
 # Which compactor takes which band
 
+> Replaced by [adjacent bands](adjacent-bands.md).
+
 ## The problem
 
 Each [band](file-index.md#bands) should have one owner. Two only [waste work](proposals.md), so the answer may be a hint. But a table is as late

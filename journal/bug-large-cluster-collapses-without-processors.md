@@ -1,5 +1,7 @@
 # A cluster that ran out of processors kept itself overloaded
 
+[Cells](cells.md) have since replaced the starved keys and the second lease, and their tests.
+
 **Found by** [the test of the whole fleet](fleet-on-one-machine.md). A tenth of it shows the same: `TestOverloadKeepsItsGoodput` with `-brokers 20`, on four cores. After the surge, less got through with every minute.
 
 **Cause.** Each remedy for one slow broker made work for all.

@@ -45,3 +45,5 @@ The first pinned run took 39 minutes with its builds and tools, and 5,798 tests 
 
 The quick tier's 15 minutes are not shown. On two cores of a busy machine, with an empty cache, the build took 5 min 13 s. The run was ended after 12.5 minutes, when 110 of about 241 processes had passed, the longest first.
 The sum that the test holds counts CPU only, and two cores run just six clusters at once, so waiting may be the limit.
+
+Later, on two cores beside a full run and with an empty build cache, `make test` passed in 14 min 30 s, of which the build took 6 min 11 s. That is one run, with little to spare.

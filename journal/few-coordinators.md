@@ -12,6 +12,8 @@
 
 A group stays with its last writer only while that is one of the twelve, so a cluster that is upgraded, or restarted in turn, comes back to twelve. Up to twelve brokers, nothing changes.
 
+With [cells](cells.md) the twelve are taken from machines without a seat, and seats avoid those machines in turn. So spares can coordinate after all, without moving.
+
 ## When it writes
 
 | Option | Outcome |

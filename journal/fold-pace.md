@@ -62,3 +62,11 @@ took under 0.9 s. So the lag's peaks are waits for a core. Two changes followed:
 
 We have not measured either by itself, nor the two at scale 0.6. A shorter period would take half a second off, but by our count it would bring
 new files to the limit of 60 a second.
+
+## Thrifty
+
+`tarn compactor --thrifty` adds one period to each interval: 5 s for a wide table, and 7.5 s for one in a single band. At the peak that should take the folds' files from 34 a second to 19, and
+the small tables' commits from 10 to 7. That is computed; only the counts in virtual time are tested.
+
+Two further steps were argued and left. Committing wide tables every 6 s saves about 4 PUTs a second, since there are four such tables, and would bring their lag to 14.5 s. Folding small tables
+every 10 s saves about 7, and a takeover would then pass the promised 15 s.

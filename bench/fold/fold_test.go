@@ -109,7 +109,7 @@ func newWriter(tb testing.TB, layout tablefile.Layout) *tablefile.Writer {
 func (s *sample) fold(tb testing.TB, w *tablefile.Writer) (files [][]byte, size, typed int64) {
 	for _, events := range s.folds {
 		w.SkipAudit()
-		w.SetOptions(tablefile.Options{FirstForm: s.level == level.Oldest})
+		w.SetOptions(tablefile.Options{FirstForm: s.level == level.Oldest, Light: s.level != level.Oldest})
 		s.survey = new(shred.Survey) // a layout with a schema ignores it
 		w.Survey(s.survey)
 		for i := range events {

@@ -38,7 +38,7 @@ var fences = []struct {
 
 // keyKinds tell writes apart.
 var keyKinds = strings.Fields(`cluster/horizon producer-ids topics/ schemas/ access/ band/ checkpoint/
-	table/ layout/ proposal/ groups/ routes/plan traffic/ weights/ pulse/ transcript/ txn/`)
+	table/ layout/ proposal/ groups/ routes/cells traffic/ weights/ crew/ pulse/ transcript/ txn/`)
 
 // A fenceProbe is a catalog that tries each write against each fence before it
 // lets it through. Nodes never see the fences, so it is as if each write had
@@ -129,7 +129,7 @@ func TestEveryKindOfWriteIsRefusedWhenFenced(t *testing.T) {
 			"a new generation": "cluster/horizon", "producer ids": "producer-ids", "a topic": "topics/", "a schema": "schemas/", "a user": "access/",
 			"an append": "band/", "a checkpoint": "band/ checkpoint/", "a layout": "layout/", "a proposal": "proposal/",
 			"a table's commit": "table/ proposal/", "DeleteRecords": "table/", "a deleted topic's keys": "band/ checkpoint/ table/ layout/ proposal/",
-			"a group": "groups/", "the routing": "routes/plan", "traffic": "traffic/", "a band's weight": "weights/",
+			"a group": "groups/", "the routing": "routes/cells", "traffic": "traffic/", "a band's weight": "weights/", "a compactor's report": "crew/",
 			"the transcript": "transcript/", "a node's report": "pulse/", "a transaction": "txn/",
 		} {
 			if !probe.refused[kind] {

@@ -152,7 +152,7 @@ func surge(t *testing.T, options []kgo.Opt) {
 
 	c.gap.Store(int64(time.Second))
 	time.Sleep(2*time.Minute + 30*time.Second)
-	expect("writers after the surge", w.writersListed(t), 2, 2)
+	expect("writers after the surge, which stay for the next", w.writersListed(t), 4, 4)
 
 	stop()
 	c.running.Wait()

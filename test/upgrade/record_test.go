@@ -38,7 +38,7 @@ var everyKind = strings.Fields(`
 	^cluster/identity ^cluster/generation ^cluster/horizon ^cluster/kept ^~restore ^producer-ids
 	^topics/name/ ^topics/free ^topics/deleted ^schemas/id/ ^schemas/subject/ ^schemas/head ^access/user/ ^access/head ^access/token-key
 	^band/ ^checkpoint/ ^table/ ^layout/ ^proposal/ ^groups/head/ ^groups/log/ ^groups/deleted/
-	^routes/broker/ ^routes/plan ^traffic/ ^weights/ ^pulse/ask ^pulse/node/
+	^routes/broker/ ^routes/cells ^traffic/ ^weights/ ^pulse/ask ^pulse/node/
 
 	^s3:log/ ^s3:checkpoints/.*CP ^s3:checkpoints/.*SP ^s3:checkpoints/.*CI
 	/data/.*\.parquet /metadata/.*\.metadata\.json -list\.avro -m0\.avro /live/.*\.parquet

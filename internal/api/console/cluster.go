@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
+	apinodes "github.com/tarnhq/tarn/internal/api/nodes"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 )
 
@@ -104,25 +104,25 @@ func (c *Console) askMembers(ctx context.Context) ([]member, error) {
 const avoided nodestats.Health = "avoided"
 
 // readStandings leaves out a role that cannot be read, since the page says when the catalog is down.
-func (c *Console) readStandings(ctx context.Context) (map[nodestats.Role]*health.Standings, error) {
+func (c *Console) readStandings(ctx context.Context) (map[nodestats.Role]apinodes.Standings, error) {
 	ctx, cancel := context.WithTimeout(ctx, standingsTimeout)
 	defer cancel()
-	all := map[nodestats.Role]*health.Standings{}
+	all := map[nodestats.Role]apinodes.Standings{}
 	for _, role := range []nodestats.Role{nodestats.Broker, nodestats.Compactor} {
-		if standings, err := health.Read(ctx, c.cfg.Catalog, string(role)); err == nil {
+		if standings, err := apinodes.ReadStandings(ctx, c.cfg.Catalog, string(role)); err == nil {
 			all[role] = standings
 		}
 	}
 	return all, nil
 }
 
-func markAvoided(nodes []nodestats.Node, standings map[nodestats.Role]*health.Standings) []nodestats.Node {
+func markAvoided(nodes []nodestats.Node, standings map[nodestats.Role]apinodes.Standings) []nodestats.Node {
 	nodes = slices.Clone(nodes)
 	for i, node := range nodes {
-		if standings[node.Role] == nil || node.Health != nodestats.Up {
+		if node.Health != nodestats.Up {
 			continue
 		}
-		if why := standings[node.Role].Describe(node.Name); why != "" {
+		if why := standings[node.Role][node.Name].Why; why != "" {
 			nodes[i].Health = avoided
 			nodes[i].Trouble = why
 		}

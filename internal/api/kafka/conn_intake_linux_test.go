@@ -32,7 +32,7 @@ func TestAProducersSocketHoldsLittleOnlyWhileThereIsALimit(t *testing.T) {
 	expect(t, "the lock without a limit", must(option(unix.SO_BUF_LOCK)), 0)
 
 	idle := f.cfg.Intake
-	f.cfg.Intake = intake.New(nil, nil)
+	f.cfg.Intake = intake.New(intake.Config{})
 	f.overload(4 * time.Second)
 	c.server.cfg.Intake = f.cfg.Intake
 	c.fitReceiveBuffer()

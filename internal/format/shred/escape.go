@@ -1,6 +1,7 @@
 package shred
 
 import (
+	"bytes"
 	"unicode/utf16"
 	"unicode/utf8"
 )
@@ -51,7 +52,17 @@ func appendEscaped(dst, text []byte, style escapes) []byte {
 		return append(dst, '\\', 'u', digits[r>>12&15], digits[r>>8&15], digits[r>>4&15], digits[r&15])
 	}
 	dst = append(dst, '"')
-	for _, r := range string(text) {
+	for at := 0; at < len(text); {
+		// Most styles escape only what ends a plain stretch.
+		if style&(escapeHTML|escapeSlash|escapeDelete|escapeApostrophe) == 0 {
+			end := skipPlain(text, at)
+			dst = append(dst, text[at:end]...)
+			if at = end; at == len(text) {
+				break
+			}
+		}
+		r, size := utf8.DecodeRune(text[at:])
+		at += size
 		switch {
 		case r < utf8.RuneSelf && shortEscapes[r] != 0 && (r != '/' || style&escapeSlash != 0):
 			dst = append(dst, '\\', shortEscapes[r])
@@ -73,7 +84,8 @@ func unescape(dst, quoted []byte) (text []byte, style escapes, ok bool) {
 	for at := 0; at < len(quoted); {
 		switch {
 		case quoted[at] != '\\':
-			dst, at = append(dst, quoted[at]), at+1
+			plain, _, _ := bytes.Cut(quoted[at:], []byte{'\\'})
+			dst, at = append(dst, plain...), at+len(plain)
 		case at+1 < len(quoted) && unescapes[quoted[at+1]] != 0:
 			if quoted[at+1] == '/' {
 				style |= escapeSlash

@@ -23,6 +23,8 @@ type field struct {
 	roundedBy []*fill // see watchSource
 
 	// For JSON.
+	line        int // in its parent's roll
+	roll        roll
 	next, first followers
 	names       [4]pattern // from prefixName on, unless the column has another name
 	prefixes    [prefixByte]string
@@ -71,7 +73,8 @@ const (
 
 func (f *field) findUsual() usual {
 	switch {
-	case f.shortID == 0 || f.Oneof != 0:
+	case f.Oneof != 0:
+	case f.shortID == 0 && f.Wire != WireNatural:
 	case f.Wire == WireBytes && f.Kind == column.String:
 		return usualText
 	case f.Wire == WireVarint && (f.Kind == column.Int || f.Kind == column.Long):

@@ -1,6 +1,10 @@
 package shred
 
-import "math"
+import (
+	"math"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
 
 // maxFollowers is how many members are remembered as coming after one.
 const maxFollowers = 4
@@ -21,8 +25,33 @@ func (f *followers) add(member *field) {
 	f.members[f.added%maxFollowers], f.added = member, f.added+1
 }
 
+// A roll has a line for each member of an object, with all that it takes to pass an absent one.
+// The fields themselves are too large for the processor's cache if there are thousands.
+type roll []rollLine
+
+type rollLine struct {
+	seen    uint64         // as the member's
+	vector  *column.Vector // nil unless an absent member only adds a null to it
+	nullDef uint8
+}
+
+func newRoll(members []*field) roll {
+	r := make(roll, len(members))
+	for i, member := range members {
+		member.line = i
+		if member.vector != nil && member.echoes == nil && !member.Required && !member.node.Required {
+			r[i].vector = member.vector
+			r[i].nullDef = member.node.Def - 1
+		}
+	}
+	return r
+}
+
 // jsonObject walks an object. In a table without _kafka_extra, unknown members become literals.
 func (s *Shredder) jsonObject(f *field, rep uint8) {
+	if f.roll == nil {
+		f.roll = newRoll(f.children)
+	}
 	s.instance++
 	instance, expected, found := s.instance, &f.first, 0
 	if s.at++; f.node.Parent != nil {
@@ -60,6 +89,7 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 			found++
 		}
 		member.seen, expected = instance, &member.next
+		f.roll[member.line].seen = instance
 		switch {
 		case member.echoes != nil:
 			s.echo(member, rep)
@@ -71,20 +101,31 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 		}
 		s.jsonValue(member, rep)
 	}
-	for i := 0; found < len(f.children); i++ {
-		if member := f.children[i]; member.seen != instance {
-			if member.addNull(rep); member.Required && !s.isLenient() {
-				s.misfit(member, "missing")
-			}
-			for _, echo := range member.echoes {
-				echo.addNull(rep)
-			}
-			found++
+	for i := 0; found < len(f.roll); i++ {
+		line := &f.roll[i]
+		if line.seen == instance {
+			continue
+		}
+		found++
+		if line.vector != nil {
+			line.vector.AddLevels(rep, line.nullDef)
+		} else {
+			s.addAbsentMember(f.children[i], rep)
 		}
 	}
 	s.endStruct(f, rep)
 	if f.defaults != nil {
 		s.addJSONDefaults(f, instance, rep)
+	}
+}
+
+func (s *Shredder) addAbsentMember(member *field, rep uint8) {
+	member.addNull(rep)
+	if member.Required && !s.isLenient() {
+		s.misfit(member, "missing")
+	}
+	for _, echo := range member.echoes {
+		echo.addNull(rep)
 	}
 }
 
@@ -204,5 +245,10 @@ func (s *Shredder) emitMember(code op, f *field, end int) {
 	if s.shaped < s.prefixStart {
 		s.literal(s.prefixStart)
 	}
-	s.shape, s.shaped, s.at = append(s.shape, byte(code)|byte(s.prefix)<<opBits, f.shortID), end, end
+	s.shaped, s.at = end, end
+	if first := byte(code) | byte(s.prefix)<<opBits; f.shortID != 0 {
+		s.shape = append(s.shape, first, f.shortID)
+	} else {
+		s.shape = append(append(s.shape, first), f.id...)
+	}
 }

@@ -27,6 +27,9 @@ const (
 	matchGainPercent = 25
 	// entropyGainPercent is the same for Huffman coding, against plain bytes.
 	entropyGainPercent = 6
+	// lightGainPercent takes its place in a light file, whose bytes are only moved, and
+	// not kept. See journal/encoding-twice.md.
+	lightGainPercent = 30
 
 	// minGainBytes is what a page must save to repay a table for writer and reader.
 	minGainBytes = 512
@@ -38,6 +41,8 @@ const (
 )
 
 type compressor struct {
+	gainPercent int // entropyGainPercent, or lightGainPercent
+
 	zstd           *zstd.Encoder
 	huffman        huff0.Scratch
 	codes          huff0.Scratch
@@ -46,6 +51,7 @@ type compressor struct {
 
 func newCompressor() compressor {
 	return compressor{
+		gainPercent: entropyGainPercent,
 		// Random ids have no matches, and without entropy coding they would be
 		// stored at twice their size.
 		zstd: must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
@@ -118,7 +124,7 @@ func (c *compressor) appendMatched(dst, head, body []byte) []byte {
 
 // judge returns the cheapest method that comes near to what zstd made of sample.
 func (c *compressor) judge(sample []byte, zstdBytes, pageBytes int) method {
-	if 100*zstdBytes > (100-entropyGainPercent)*len(sample) || (len(sample)-zstdBytes)*pageBytes < minGainBytes*len(sample) {
+	if 100*zstdBytes > (100-c.gainPercent)*len(sample) || (len(sample)-zstdBytes)*pageBytes < minGainBytes*len(sample) {
 		return stored
 	}
 	if coded, _, err := huff0.Compress4X(sample, &c.huffman); err != nil || 100*zstdBytes < (100-matchGainPercent)*len(coded) {

@@ -12,7 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/hole"
 )
 
-// habitGroups is for how many page groups a habit lasts. None outlasts its file.
+// habitGroups is for how many page groups a habit lasts. Only a light file takes those of the one before.
 const habitGroups = 32
 
 // A file turns the rows in its vectors into page groups and those into row groups, and
@@ -49,6 +49,7 @@ type file struct {
 	rowGroups []format.RowGroup
 	stats     []summary
 	habits    []habit
+	habitAge  int // in page groups
 
 	// See readback.go.
 	cells uint64 // what survey must find
@@ -117,6 +118,9 @@ func (f *file) reset() {
 	clear(f.stats)
 	f.cells, f.placed, f.checksum = 0, 0, 0
 	f.survey = survey{placer: placer{rows: f.survey.placer.rows}}
+	if f.err != nil {
+		clear(f.habits) // one of them may be what was spoiled
+	}
 	f.err = nil
 }
 
@@ -194,9 +198,7 @@ func (f *file) endGroup() {
 		return
 	}
 
-	if len(f.groups)%habitGroups == 0 {
-		clear(f.habits)
-	}
+	f.ageHabits()
 	data, memory := f.encodeGroup()
 	columns := f.open.add(data, f.groupRows)
 	f.groups = append(f.groups, Group{Runs: f.runs, memory: memory, checksum: crc32.Checksum(data, castagnoli)})
@@ -207,11 +209,25 @@ func (f *file) endGroup() {
 	}
 }
 
+// ageHabits comes before each page group.
+func (f *file) ageHabits() {
+	newFile := len(f.groups) == 0
+	if f.habitAge == habitGroups || newFile && !f.options.Light {
+		clear(f.habits)
+		f.habitAge = 0
+	}
+	f.habitAge++
+}
+
 // encodeGroup returns the open page group's stretches and pages, and what it takes decoded.
 func (f *file) encodeGroup() (data []byte, memory int64) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	e.group = e.group[:0]
+	e.gainPercent = entropyGainPercent
+	if f.options.Light {
+		e.gainPercent = lightGainPercent
+	}
 	for i := range f.vectors {
 		memory += int64(e.addPage(&f.open, &f.vectors[i], f.spans[i], &f.habits[i]))
 		// A reader holds the shared values too.

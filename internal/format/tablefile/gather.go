@@ -17,6 +17,20 @@ type chunk struct {
 	renumbered []int32
 	current    bool
 	unseen     int // the zeros in renumbered
+
+	count   int // of the values, with their repeats
+	longest int // of the distinct values, if there are indexes
+}
+
+// advance is Advance, which need not look at the levels of a flat column that is full or empty.
+func (c *chunk) advance(p column.Position, rows int) column.Position {
+	switch {
+	case c.Leaf.Rep == 0 && c.count == len(c.Def):
+		return column.Position{Entry: p.Entry + rows, Value: p.Value + rows}
+	case c.Leaf.Rep == 0 && c.count == 0:
+		return column.Position{Entry: p.Entry + rows}
+	}
+	return c.Advance(p, rows)
 }
 
 // A span is some rows of a chunk.
@@ -27,13 +41,19 @@ type span struct {
 
 func (s span) values() int { return s.to.Value - s.from.Value }
 
-// textBytes returns the length of the values together, once decoded. For numbers it is zero.
+// maxRoughBytes is the longest that values may be for textBytes to take them all for that long.
+const maxRoughBytes = 32
+
+// textBytes returns the length of the values together, once decoded, or a little more. For numbers it is zero.
 func (s span) textBytes() (bytes int) {
 	if len(s.Bytes) == 0 {
 		return 0
 	}
 	if s.indexes == nil {
 		return int(s.Offsets[s.to.Value] - s.Offsets[s.from.Value])
+	}
+	if s.longest <= maxRoughBytes {
+		return s.longest * s.values()
 	}
 	for _, i := range s.indexes[s.from.Value:s.to.Value] {
 		bytes += int(s.Offsets[i+1] - s.Offsets[i])
@@ -75,8 +95,13 @@ func (s *shelf) keep(leaf *column.Node, levels, values *column.Vector, indexes [
 		Leaf: leaf, Def: s.bytes.clone(levels.Def), Rep: s.bytes.clone(levels.Rep),
 		Numbers: s.numbers.clone(values.Numbers), Bytes: s.bytes.clone(values.Bytes), Offsets: s.offsets.clone(values.Offsets),
 	}}
+	c.count = values.Values()
 	if indexes != nil {
 		c.indexes, c.renumbered = s.indexes.clone(indexes), s.indexes.take(values.Values())
+		c.count = len(indexes)
+		for i, end := range values.Offsets[1:] {
+			c.longest = max(c.longest, int(end-values.Offsets[i]))
+		}
 	}
 	return c
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// maxWindowMemory bounds the decoded rows that a merge holds at once. A page
+// maxWindowMemory bounds the decoded rows that a merge holds at once, unless it is Widened. A page
 // group whose runs fall into several windows is read once for each.
 const maxWindowMemory = 128 << 20
 
@@ -23,17 +23,28 @@ type Read struct {
 // values from column to column, or only their indexes where they have a
 // dictionary, and does not shred them again. It renders only to read its file back, and only if the schema changes.
 type Merge struct {
+	// Pause, if set, is called after each page group of the output. Its error ends the merge.
+	Pause func() error
+
 	layout  Layout
 	footers []*Footer
 	windows []window
 
-	maxPageGroups int // in a page group
+	windowMemory  int64
+	maxPageGroups int // in a row group
 }
 
 // A window is a stretch of the output that is gathered in memory.
 type window struct {
 	parts  []*part
 	pieces []piece // in output order
+}
+
+func (w *window) memory() (bytes int64) {
+	for _, p := range w.pieces {
+		bytes += p.memory
+	}
+	return bytes
 }
 
 // A part is the rows of one input page group that fall into one window. Inputs
@@ -89,12 +100,43 @@ func planMerge(layout Layout, footers []*Footer, windowMemory int64) (*Merge, er
 				p.Partition, last.End, p.First)
 		}
 	}
-	m := &Merge{layout: layout, footers: footers, maxPageGroups: maxPageGroups}
+	m := &Merge{layout: layout, footers: footers, windowMemory: windowMemory, maxPageGroups: maxPageGroups}
 	for len(pieces) > 0 {
 		n := windowLength(pieces, footers, windowMemory)
 		m.windows, pieces = append(m.windows, newWindow(pieces[:n])), pieces[n:]
 	}
 	return m, nil
+}
+
+// Widened returns the same merge with up to spareBytes more for each window, and how many of those it uses.
+// It returns m itself unless that saves a quarter of the decoding.
+//
+// Each of a large merge's inputs has a few rows of every partition, so a page group's rows are spread over
+// as much of the output as all inputs' page groups take together. See journal/merge-windows.md.
+func (m *Merge) Widened(spareBytes int64) (wider *Merge, usedBytes int64) {
+	if spareBytes <= 0 || len(m.windows) < 2 {
+		return m, 0
+	}
+	// New columns take memory that no plan can foresee, and that is bounded for each window.
+	if slices.ContainsFunc(m.footers, func(f *Footer) bool { return rowsOf(f.Groups) > 0 && f.Layout != m.layout.Version }) {
+		return m, 0
+	}
+	wider, err := planMerge(m.layout, m.footers, m.windowMemory+spareBytes)
+	if err != nil || 4*wider.decodedBytes() >= 3*m.decodedBytes() {
+		return m, 0
+	}
+	for _, w := range wider.windows {
+		usedBytes = max(usedBytes, w.memory()-m.windowMemory)
+	}
+	return wider, min(usedBytes, spareBytes) // one run may be larger than any window
+}
+
+// decodedBytes counts a page group each time that it is read.
+func (m *Merge) decodedBytes() (bytes int64) {
+	for _, r := range m.Reads() {
+		bytes += r.memory
+	}
+	return bytes
 }
 
 // windowLength takes the pieces that fit. It prefers to end where no page group
@@ -195,7 +237,13 @@ func (m *Merge) Run(out io.Writer, options Options, fetch func(Read) ([]byte, er
 			if sums := derived[p.groupID]; sums != nil {
 				p.Sum = sums[p.Partition]
 			}
+			groups := len(f.groups)
 			f.addPiece(p)
+			if m.Pause != nil && len(f.groups) > groups {
+				if err := m.Pause(); err != nil {
+					return Info{}, err
+				}
+			}
 			if f.tooWide() {
 				return Info{}, ErrTooWide
 			}
@@ -247,9 +295,10 @@ func (f *file) addPiece(p piece) {
 			f.endGroup()
 		}
 	}
+	rows := p.Rows()
 	for i := range f.vectors {
 		src, from := &p.part.chunks[i], p.part.at[i]
-		p.part.at[i] = src.Advance(from, p.Rows())
+		p.part.at[i] = src.advance(from, rows)
 		s := span{src, from, p.part.at[i]}
 		f.spans[i] = append(f.spans[i], s)
 		// Text can be far longer than its event: an enum's symbol is only a number there.

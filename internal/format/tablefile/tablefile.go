@@ -34,6 +34,9 @@ type Options struct {
 	// It gains nothing, and is off since engines read such files slowly. Turn it on only to test what
 	// reads them. See journal/page-groups.md.
 	FirstForm bool
+	// Light is for a file that a merge will soon replace. It skips the compression that gains least,
+	// and goes by what the Writer's earlier files showed of each column. The format is the same.
+	Light bool
 	// Blooms names the columns that get bloom filters. A dot parts a struct from its field.
 	Blooms []string
 }

@@ -100,10 +100,10 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	v[commitTimeLeaf].AddNumber(0, commitMillis*1000)
 	w.addTimestamp(r)
 	addNullable(&v[keyLeaf], 0, r.Key)
-	w.addHeaders(r.Headers)
-	w.setKey(r)
+	schemas := w.addHeaders(r.Headers)
+	w.setKey(r.Key, schemas.key)
 	w.shredder.CommitMs = commitMillis
-	w.addValue(r.Value, SchemaHeader(r.Headers), commitMillis)
+	w.addValue(r.Value, schemas.value, commitMillis)
 
 	w.file.addRun(run)
 	if w.groupIsFull() {
@@ -180,22 +180,31 @@ func (w *Writer) advance(run Run) error {
 }
 
 // SchemaHeader returns the value of the last shred.SchemaHeader, or nil.
-func SchemaHeader(headers record.Headers) []byte { return lastHeader(headers, shred.SchemaHeader) }
-
-func lastHeader(headers record.Headers, name string) (last []byte) {
+func SchemaHeader(headers record.Headers) []byte {
+	var schemas schemaHeaders
 	for key, value := range headers.All() {
-		if string(key) == name {
-			last = value
-		}
+		schemas.note(key, value)
 	}
-	return last
+	return schemas.value
+}
+
+// schemaHeaders are the values of the last headers that name an event's schemas.
+type schemaHeaders struct{ key, value []byte }
+
+func (s *schemaHeaders) note(key, value []byte) {
+	switch string(key) {
+	case shred.KeySchemaHeader:
+		s.key = value
+	case shred.SchemaHeader:
+		s.value = value
+	}
 }
 
 // setKey tells the shredders of the key that goes with the next value.
-func (w *Writer) setKey(r *record.Record) {
+func (w *Writer) setKey(key, schemaHeader []byte) {
 	for _, s := range [...]*shred.Shredder{w.shredder, w.earlier} {
 		if s != nil && s.ReadsKeys() {
-			s.SetKey(r.Key, lastHeader(r.Headers, shred.KeySchemaHeader))
+			s.SetKey(key, schemaHeader)
 		}
 	}
 }
@@ -253,10 +262,11 @@ func (w *Writer) addTimestamp(r *record.Record) {
 	}
 }
 
-func (w *Writer) addHeaders(headers record.Headers) {
+func (w *Writer) addHeaders(headers record.Headers) (schemas schemaHeaders) {
 	v := w.file.vectors
 	rep := uint8(0)
 	for key, value := range headers.All() {
+		schemas.note(key, value)
 		var rawKey []byte
 		if !utf8.Valid(key) {
 			// Engines read the key as text, and consumers need its bytes.
@@ -276,6 +286,7 @@ func (w *Writer) addHeaders(headers record.Headers) {
 			v[leaf].AddLevels(0, emptyList)
 		}
 	}
+	return schemas
 }
 
 func addNullable(v *column.Vector, rep uint8, b []byte) {

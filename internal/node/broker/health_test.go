@@ -53,7 +53,7 @@ func TestClientsAreDismissedOnlyWhileTheBrokerIsOutOfTheRouting(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			router, began := &drainSwitch{changed: make(chan struct{})}, time.Now()
 			var dismissed []time.Duration
-			go whenAvoided(t.Context(), router, func() { dismissed = append(dismissed, time.Since(began)) })
+			go whenAvoided(t.Context(), router, func() time.Duration { return leaveTime }, func() { dismissed = append(dismissed, time.Since(began)) })
 			synctest.Wait()
 			for _, s := range c.spells {
 				router.set(s.avoided)

@@ -13,7 +13,7 @@ import (
 func (p *parts) newPeers() *peer.Network {
 	return peer.New(peer.Config{
 		Cluster: p.member.KafkaID(), Aliases: p.member.KafkaIDs(), Self: p.cfg.Self.ID, Local: p.sequencer.Connect, Dial: p.dialSequencer,
-		Logger: p.cfg.Logger, Registerer: p.cfg.Registerer,
+		RoundTrip: p.vitals.RoundTrip, Logger: p.cfg.Logger, Registerer: p.cfg.Registerer,
 	})
 }
 

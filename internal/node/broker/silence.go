@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/api/kafka"
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/base/wake"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -101,10 +104,10 @@ func (p *parts) anySilent(ctx context.Context, brokers []route.Broker) bool {
 	rand.Shuffle(len(brokers), func(i, j int) { brokers[i], brokers[j] = brokers[j], brokers[i] })
 	for _, b := range brokers[:min(len(brokers), maxPinged)] {
 		pings.Go(func() {
-			pinger, err := p.dialBroker(ctx, b)
+			conn, err := p.cfg.DialPing(ctx, net.JoinHostPort(b.Host, strconv.Itoa(int(b.Port))))
 			if err == nil {
-				defer pinger.Close()
-				err = pinger.Ping(ctx)
+				defer func() { _ = conn.Close() }() // nothing is left to send
+				err = kafka.Pinger{Conn: conn}.Ping(ctx)
 			}
 			if isSilence(ctx, err) {
 				silent.Store(true)

@@ -170,7 +170,8 @@ func (m *Member) replaceSlowLeaders(ctx context.Context, etcd *server) {
 			continue
 		}
 		probing.Go(func() {
-			for backoff.Sleep(ctx, probeEvery) == nil {
+			// A fixed pause would fall in step with a CPU quota: each answer comes as the member begins to run.
+			for backoff.Sleep(ctx, backoff.Jitter(probeEvery)) == nil {
 				m.speed.measure(name, func() (reading, error) { return m.probe(ctx, name) })
 			}
 		})

@@ -11,7 +11,7 @@ const (
 	// A leader is slow if it adds slowCommit to a commit, and slowRatio times as
 	// much as another member would. The first leaves alone what no producer
 	// notices, and the second a catalog whose members are all slow.
-	slowCommit = 100 * time.Millisecond
+	slowCommit = 50 * time.Millisecond
 	slowRatio  = 4
 	// Once it is suspected, stillSlowRatio will do, or a hiccup of the others would clear it.
 	stillSlowRatio = 2

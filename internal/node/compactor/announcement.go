@@ -21,9 +21,9 @@ type announcement struct {
 }
 
 // Announce keeps this compactor among the members until ctx ends.
-func (c *crew) Announce(ctx context.Context) {
+func (r *roster) Announce(ctx context.Context) {
 	value := announcementFormat.Marshal(announcement{MaxLevel: level.Newest})
-	c.cluster.Announce(ctx, MemberPrefix+c.name, value, memberTTL)
+	r.cluster.Announce(ctx, MemberPrefix+r.name, value, memberTTL)
 }
 
 // DecodeAnnouncement names the compactor of one of the Announcements, and returns

@@ -1,7 +1,10 @@
 package compactor
 
 import (
+	"bytes"
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,23 +12,47 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/wake"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/crew"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/table/commit"
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
 const (
-	reassignEvery = 200 * time.Millisecond
+	// lookEvery is how often a compactor looks at its rounds, and at the others' reports.
+	lookEvery = 200 * time.Millisecond
 	// measureFor spans several rounds even of tables that are folded seldom.
 	measureFor = 12 * fold.Period
+	// measureIdleFor is for a band that has no weight yet, so that a cold cluster is soon even.
+	measureIdleFor = 4 * fold.Period
+	// fileWeight is how many bytes of events take as long as a file and its commit, however small. See journal/overdue-folds.md.
+	fileWeight = 1 << 20
 	// maxOverstay bounds how long a round goes on after its band has moved.
 	maxOverstay = time.Minute
+	// writeTimeout bounds each write of a report or a plan. A report that has not shown up is written again after as long.
+	writeTimeout = 3 * time.Second
 )
 
-// bands keeps a fold running for each band that this compactor owns.
+// bands keeps a fold running for each band that this compactor owns, and tells the others how that goes.
 type bands struct {
-	crew   *crew
-	folder *fold.Folder
-	behind atomic.Bool
+	roster    *roster
+	folder    *fold.Folder
+	committer *commit.Committer
+	standing  *standing
+	behind    atomic.Bool
+
+	lateAt atomic.Pointer[time.Time] // when one of its own rounds last was
+
+	report   atomic.Pointer[[]byte] // as it should be stored
+	reported chan struct{}          // has an element if that may have changed
+
+	// These belong to Run.
+	stints  map[index.Band]*stint
+	awaited map[index.Band]time.Time // since when, of those that their last owner has yet to let go of
 
 	owned, late prometheus.Gauge
 }
@@ -35,47 +62,14 @@ type stint struct {
 	stop     context.CancelFunc
 	progress fold.Progress
 	since    time.Time // when progress.Bytes was zero
-
-	mu      sync.Mutex
-	movedAt time.Time // zero while the band is this compactor's
-	over    bool      // the Folder has been told to begin no more rounds, which is final
+	movedAt  time.Time // zero until the band has moved, which is final
 }
 
-func (s *stint) wanted() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.over = s.over || !s.movedAt.IsZero()
-	return !s.over
-}
-
-// resume is for a band that is this compactor's. It reports whether the stint can go on.
-func (s *stint) resume() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.movedAt = time.Time{}
-	return !s.over
-}
-
-// leave is for a band that has moved. It reports whether the round that is under way may go on.
-//
-// A band can move several times within one round, and would stand still if each move threw that away.
-// So the round gets a Period, and longer if the compactor's own bands can spare the time.
-func (s *stint) leave(busy bool) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.movedAt.IsZero() {
-		s.movedAt = time.Now()
-	}
-	if busy {
-		return time.Since(s.movedAt) < fold.Period
-	}
-	return time.Since(s.movedAt) < maxOverstay
-}
-
-func newBands(crew *crew, folder *fold.Folder, reg prometheus.Registerer) *bands {
+func newBands(roster *roster, standing *standing, folder *fold.Folder, committer *commit.Committer, reg prometheus.Registerer) *bands {
 	auto := promauto.With(reg)
 	return &bands{
-		crew: crew, folder: folder,
+		roster: roster, folder: folder, committer: committer, standing: standing,
+		reported: make(chan struct{}, 1), stints: map[index.Band]*stint{},
 		owned: auto.NewGauge(prometheus.GaugeOpts{Name: "tarn_compactor_bands", Help: "Bands that this compactor folds."}),
 		late:  auto.NewGauge(prometheus.GaugeOpts{Name: "tarn_compactor_bands_behind", Help: "Bands that are folded without a rest."}),
 	}
@@ -84,68 +78,187 @@ func newBands(crew *crew, folder *fold.Folder, reg prometheus.Registerer) *bands
 // Behind reports whether folding needs all that this compactor has.
 func (b *bands) Behind() bool { return b.behind.Load() }
 
-// Run follows the crew's assignment until ctx ends.
+// isPressed reports whether this compactor is behind, or was late so recently that it would be no quicker than another.
+func (b *bands) isPressed() bool {
+	const lately = 4 * fold.Period
+	lateAt := b.lateAt.Load()
+	return b.Behind() || lateAt != nil && time.Since(*lateAt) < lately
+}
+
+// Run follows the roster until ctx ends.
 func (b *bands) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	stints := map[index.Band]*stint{}
-	tick := time.NewTicker(reassignEvery)
+	wg.Go(func() { b.keepReporting(ctx) })
+	b.updateReport(b.roster.duties())
+	began := time.Now()
+	tick := time.NewTicker(lookEvery)
 	defer tick.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
-		}
-		owners := b.crew.assignment()
-		b.endStints(stints, owners)
-		for band, owner := range owners {
-			if owner == b.crew.name && stints[band] == nil {
-				ctx, stop := context.WithCancel(ctx)
-				s := &stint{stop: stop, since: time.Now()}
-				stints[band] = s
-				wg.Go(func() { b.folder.Run(ctx, band, s.wanted, &s.progress) })
-			}
-		}
-		rates, late := map[index.Band]int64{}, 0
-		for band, s := range stints {
-			if owners[band] != b.crew.name {
+		case <-b.roster.wakeBands:
+			// Compactors that start together first have to hear of each other.
+			if time.Since(began) < lookEvery {
 				continue
 			}
-			behind := s.progress.Behind.Load()
-			if behind {
-				late++
-			}
-			if took := time.Since(s.since); took >= measureFor {
-				rate := int64(float64(s.progress.Bytes.Swap(0)) / took.Seconds())
-				// A band that is behind has more to do than was done. Calling it light
-				// would move bands, and throw away the very rounds that are slow.
-				if s.since = time.Now(); !behind || rate > b.crew.weight(band) {
-					rates[band] = rate
+		}
+		d := b.roster.duties()
+		b.standing.observe(d)
+		b.endStints(d)
+		for _, band := range b.startable(d) {
+			ctx, stop := context.WithCancel(ctx)
+			s := &stint{stop: stop, since: time.Now()}
+			s.progress.Warm = time.Since(began) > fold.Period && !b.Behind()
+			s.progress.Rival.Store(b.roster.heldByAnother(band))
+			b.stints[band] = s
+			wg.Go(func() { b.folder.Run(ctx, band, &s.progress) })
+			for _, t := range b.roster.topics.Current().All() {
+				if firstBand(t) == band && lastBand(t) != band { // so other bands' files may be waiting
+					b.committer.Nudge(t.ID)
 				}
 			}
 		}
-		b.behind.Store(late > 0)
-		b.owned.Set(float64(len(stints)))
-		b.late.Set(float64(late))
-		if len(rates) > 0 {
-			wg.Go(func() { b.crew.publish(ctx, rates) })
+		if rates := b.measure(d); len(rates) > 0 {
+			wg.Go(func() { b.roster.publish(ctx, rates) })
+		}
+		b.updateReport(d)
+	}
+}
+
+// endStints lets the round of a band that has moved come to its end, since the next owner waits for that.
+//
+// It waits only until the round is overdue, and then the two race. The round gets longer than that if this
+// compactor's own bands can spare the time, or a band that moves again would never get anywhere.
+func (b *bands) endStints(d *duties) {
+	for band, s := range b.stints {
+		isOwn := d.owners[band] == b.roster.name
+		if isOwn && s.movedAt.IsZero() {
+			continue
+		}
+		if s.movedAt.IsZero() {
+			s.movedAt = time.Now()
+		}
+		patience := maxOverstay
+		if b.Behind() {
+			patience = fold.Period
+		}
+		ended := s.progress.Finish()
+		if ended || !isOwn && time.Since(s.movedAt) >= patience {
+			s.stop()
+			delete(b.stints, band)
 		}
 	}
 }
 
-// endStints stops and removes those that cannot go on.
-func (b *bands) endStints(stints map[index.Band]*stint, owners map[index.Band]string) {
-	for band, s := range stints {
-		var goesOn bool
-		if owners[band] == b.crew.name {
-			goesOn = s.resume()
-		} else {
-			goesOn = s.leave(b.Behind())
+// startable returns the bands that have come to this compactor, once their last owner is done with them or overdue.
+func (b *bands) startable(d *duties) (ready []index.Band) {
+	awaited := map[index.Band]time.Time{}
+	for band, owner := range d.owners {
+		if owner != b.roster.name || b.stints[band] != nil {
+			continue
 		}
-		if !goesOn {
-			s.stop()
-			delete(stints, band)
+		since, known := b.awaited[band]
+		if !known {
+			since = time.Now()
+		}
+		taken := d.Plan[band].TakenFrom != "" && b.standing.isLate(band)
+		if !taken && b.roster.heldByAnother(band) && time.Since(since) < fold.Late {
+			awaited[band] = since
+		} else {
+			ready = append(ready, band)
 		}
 	}
+	b.awaited = awaited
+	return ready
+}
+
+// measure notes which bands are behind, and returns the rates that are newly known.
+func (b *bands) measure(d *duties) map[index.Band]int64 {
+	rates, late := map[index.Band]int64{}, 0
+	for band, s := range b.stints {
+		if d.owners[band] != b.roster.name {
+			continue
+		}
+		behind := s.progress.Behind.Load()
+		if behind {
+			late++
+		}
+		span := measureFor
+		if d.Weights[band] == minWeight {
+			span = measureIdleFor
+		}
+		if took := time.Since(s.since); took >= span {
+			rate := int64(float64(s.progress.Bytes.Swap(0)+fileWeight*s.progress.Files.Swap(0)) / took.Seconds())
+			s.since = time.Now()
+			// A band that is behind has more to do than was done. Calling it light would give its compactor more.
+			if !behind || rate > d.Weights[band] {
+				rates[band] = rate
+			}
+		}
+	}
+	b.behind.Store(late > 0)
+	b.owned.Set(float64(len(b.stints)))
+	b.late.Set(float64(late))
+	return rates
+}
+
+func (b *bands) updateReport(d *duties) {
+	late, overdue := map[index.Band]bool{}, map[index.Band]bool{}
+	for band, s := range b.stints {
+		late[band], overdue[band] = s.progress.Lateness()
+	}
+	for _, id := range b.committer.Overdue() {
+		// The folds of a table in one band speak for it. Among thousands of those, some commit is always unlucky.
+		if t := b.roster.topics.Current().ByID(id); t != nil && firstBand(t) != lastBand(t) {
+			overdue[firstBand(t)] = true
+		}
+	}
+	own := func(bands map[index.Band]bool) []index.Band {
+		maps.DeleteFunc(bands, func(band index.Band, is bool) bool { return !is || d.owners[band] != b.roster.name })
+		return slices.Sorted(maps.Keys(bands))
+	}
+	report := crew.Report{Share: b.standing.share(), Bands: slices.Sorted(maps.Keys(b.stints)), Late: own(late), Overdue: own(overdue)}
+	if len(report.Late) > 0 {
+		b.lateAt.Store(new(time.Now()))
+	}
+	b.report.Store(new(report.Encode()))
+	wake.Notify(b.reported)
+}
+
+// keepReporting writes the report whenever it has changed, or is missing.
+func (b *bands) keepReporting(ctx context.Context) {
+	var written []byte
+	var writtenAt time.Time
+	retry := backoff.Backoff{Min: lookEvery, Max: writeTimeout}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.reported:
+		}
+		value := *b.report.Load()
+		missing := !b.roster.hasReported() && time.Since(writtenAt) > writeTimeout
+		if bytes.Equal(value, written) && !missing {
+			continue
+		}
+		written = nil
+		if b.roster.write(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(crew.ReportPrefix+b.roster.name, value)}}) != nil {
+			_ = retry.Wait(ctx) // the loop sees if ctx has ended
+			continue
+		}
+		retry.Reset()
+		written = value
+		writtenAt = time.Now()
+	}
+}
+
+// write stores a hint.
+func (r *roster) write(ctx context.Context, txn catalog.Txn) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	_, err := r.cluster.Commit(ctx, cluster.NoObjects, txn)
+	return err
 }

@@ -8,23 +8,31 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/crew"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/commit"
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
-// byRank returns two names, the first of which gets band 0 if both are there.
-func byRank() (owner, other string) {
-	names := rank([]string{"x", "y"}, "\x00\x00\x00\x00")
-	return names[0], names[1]
+// twoNames returns two names, the first of which gets band 0 if both are there.
+func twoNames() (owner, other string) { return "x", "y" }
+
+// giveBand stores a plan that gives band 0 to a compactor, which need not run.
+func (s *scene) giveBand(name string) {
+	_, err := s.catalog.Commit(s.t.Context(), catalog.Txn{Then: []catalog.Op{
+		catalog.Put(MemberPrefix+name, nil),
+		catalog.Put(crew.ReportPrefix+name, crew.Report{Share: crew.FullShare}.Encode()),
+		catalog.Put(crew.PlanKey, crew.Plan{0: {Owner: name}}.Encode()),
+	}})
+	s.must(err)
 }
 
 func TestBandThatMovesFinishesItsRoundAndStartsNoOther(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		orders := s.create("orders", 3, nil)
 		s.send(orders)
-		owner, other := byRank()
+		owner, other := twoNames()
 		reading, began := context.WithTimeout(s.t.Context(), time.Minute)
 		defer began()
 		s.start(other).store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
@@ -38,8 +46,7 @@ func TestBandThatMovesFinishesItsRoundAndStartsNoOther(t *testing.T) {
 		})
 		<-reading.Done()
 		// It takes the band, and does nothing.
-		_, err := s.catalog.Commit(s.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(MemberPrefix+owner, nil)}})
-		s.must(err)
+		s.giveBand(owner)
 		s.flow(10*fold.Period, orders)
 		if n := len(s.table(orders).Proposals); n != 1 {
 			s.t.Errorf("%d files were proposed", n)
@@ -50,7 +57,7 @@ func TestBandThatMovesFinishesItsRoundAndStartsNoOther(t *testing.T) {
 func TestTakeoverWaitsOnlyForWhatIsLeftOfTheThreeSeconds(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		orders := s.create("orders", 3, nil)
-		owner, other := byRank()
+		owner, other := twoNames()
 		first := s.start(owner)
 		s.start(other).store.SetFaults(objstore.Faults{})
 		time.Sleep(2 * commit.Spacing)
@@ -83,14 +90,14 @@ func TestABandThatKeepsMovingIsFoldedThoughItsRoundsAreLong(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		orders := s.create("orders", 3, nil)
 		s.send(orders)
-		owner, other := byRank()
+		owner, other := twoNames()
 		s.start(other, func(cfg *Config) { cfg.Store = slowBlocks{cfg.Store, round} })
 		for range 3 {
-			for _, move := range []catalog.Op{catalog.Put(MemberPrefix+owner, nil), catalog.Delete(catalog.Key(MemberPrefix + owner))} {
-				s.flow(stay)
-				_, err := s.catalog.Commit(s.t.Context(), catalog.Txn{Then: []catalog.Op{move}})
-				s.must(err)
-			}
+			s.flow(stay)
+			s.giveBand(owner)
+			s.flow(stay)
+			_, err := s.catalog.Commit(s.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(MemberPrefix + owner))}})
+			s.must(err)
 		}
 		if table := s.table(orders); len(table.Proposals) == 0 && len(table.Root.Bands()) == 0 {
 			s.t.Error("nothing was folded")

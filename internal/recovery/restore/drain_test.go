@@ -18,8 +18,8 @@ func (w *world) setDrained(role nodestats.Role, name string, drained bool) {
 func (w *world) checkDrained(want ...string) error {
 	var got []string
 	for _, role := range []nodestats.Role{nodestats.Broker, nodestats.Compactor} {
-		standings := must(health.Read(w.ctx, w.Catalog, string(role)))
-		got = append(got, slices.Sorted(maps.Keys(standings.Drained))...)
+		drained := must(health.ReadDrained(w.ctx, w.Catalog, string(role)))
+		got = append(got, slices.Sorted(maps.Keys(drained))...)
 	}
 	if !slices.Equal(got, want) {
 		return fmt.Errorf("drained are %q, and should be %q", got, want)

@@ -69,7 +69,6 @@ type Block struct {
 func ReadBlocks(ctx context.Context, store objstore.Store, refs ...segment.Ref) []Block {
 	named := refs[0].Segment
 	blocks := readFrom(ctx, store, named, refs)
-	isDamaged := func(b Block) bool { return damage.Is(b.Err) }
 	if !slices.ContainsFunc(blocks, isDamaged) {
 		return blocks
 	}
@@ -95,6 +94,17 @@ func ReadBlocks(ctx context.Context, store objstore.Store, refs ...segment.Ref) 
 	}
 	return blocks
 }
+
+// ReadAny is ReadBlocks for a reader that waits, and does not care which copy answers. From may be wrong.
+func ReadAny(ctx context.Context, store objstore.Store, refs ...segment.Ref) []Block {
+	blocks := readFrom(objstore.OrCopies(ctx, segment.OtherNames), store, refs[0].Segment, refs)
+	if slices.ContainsFunc(blocks, isDamaged) {
+		return ReadBlocks(ctx, store, refs...) // the damage may have been another copy's
+	}
+	return blocks
+}
+
+func isDamaged(b Block) bool { return damage.Is(b.Err) }
 
 // readFrom reads blocks from one copy of their segment.
 func readFrom(ctx context.Context, store objstore.Store, object string, refs []segment.Ref) []Block {

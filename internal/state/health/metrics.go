@@ -1,95 +1,42 @@
 package health
 
-import (
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+import "github.com/prometheus/client_golang/prometheus"
+
+// FullShare is that of a healthy node, in percent.
+const FullShare = 100
+
+// DrainedReason is that of a drained node in the metrics.
+const DrainedReason = "drained"
+
+var (
+	avoidedDesc = prometheus.NewDesc("tarn_node_avoided",
+		"1 for each running node that gets no work. The reason is drained, or the signal that it is slow on. Only a few healthy nodes report it.",
+		[]string{"node", "reason"}, nil)
+	shareDesc = prometheus.NewDesc("tarn_node_share_percent",
+		"How much of a healthy node's work this one may have: 0 if it is avoided or drained.", nil, nil)
 )
 
-// A requestKind is what a health check has sent a request for.
-type requestKind string
-
-const (
-	storeProbe       requestKind = "store"
-	catalogProbe     requestKind = "catalog"
-	peerProbe        requestKind = "ping"
-	suspicionRequest requestKind = "suspicion"
-	reportRequest    requestKind = "report"
-	judgeRequest     requestKind = "judge"
-)
-
-type metrics struct {
-	requests *prometheus.CounterVec
-	// Each of these is exported under its present name and an earlier one, which dashboards may use.
-	suspicions []*prometheus.CounterVec
-	rounds     []prometheus.Counter
+// A Collector is the metrics of the nodes that get no work.
+type Collector struct {
+	Self string
+	// Share returns this node's, in percent.
+	Share func() int
+	// Reasons returns them by node. All but a few healthy nodes return none: a slow one may not be scraped.
+	Reasons func() map[string]string
 }
 
-func (m *metrics) count(kind requestKind) { m.requests.WithLabelValues(string(kind)).Inc() }
-
-func (m *metrics) suspected(signal string) {
-	for _, counter := range m.suspicions {
-		counter.WithLabelValues(signal).Inc()
-	}
+// Describe implements prometheus.Collector.
+func (c Collector) Describe(to chan<- *prometheus.Desc) {
+	to <- avoidedDesc
+	to <- shareDesc
 }
 
-func (m *metrics) tookTurn() {
-	for _, counter := range m.rounds {
-		counter.Inc()
-	}
-}
-
-func newMetrics(m *Monitor) *metrics {
-	with := promauto.With(m.cfg.Registerer)
-	with.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tarn_node_share_percent", Help: "How much of a healthy node's work this one may have: 0 if it is avoided or drained.",
-	}, func() float64 { return float64(m.Standings().Share(m.cfg.Self.Name)) })
-	if m.cfg.Registerer != nil {
-		m.cfg.Registerer.MustRegister(avoidedNodes{m})
-	}
-	all := &metrics{requests: with.NewCounterVec(prometheus.CounterOpts{
-		Name: "tarn_health_requests_total",
-		Help: "Requests of probe rounds, by kind: probes of the store, the catalog and peers (ping), and suspicion, report and judge, which go to the catalog.",
-	}, []string{"kind"})}
-	for _, name := range []string{"tarn_node_suspicions_total", "tarn_node_doubts_total"} {
-		all.suspicions = append(all.suspicions, with.NewCounterVec(prometheus.CounterOpts{
-			Name: name, Help: "Times that this node found its work slower than usual, and asked to be compared with its peers.",
-		}, []string{"signal"}))
-	}
-	for _, name := range []string{"tarn_node_probe_rounds_total", "tarn_node_examinations_total"} {
-		all.rounds = append(all.rounds, with.NewCounter(prometheus.CounterOpts{
-			Name: name, Help: "Comparisons of suspects with their peers that this node has taken part in.",
-		}))
-	}
-	return all
-}
-
-var avoidedDesc = prometheus.NewDesc("tarn_node_avoided",
-	"1 for each running node that gets no work. The reason is drained, or the signal that it is slow on. Only a few healthy nodes report it.",
-	[]string{"node", "reason"}, nil)
-
-// avoidedNodes leaves the reporting to the judges, because a slow node may not be scraped.
-type avoidedNodes struct{ m *Monitor }
-
-func (a avoidedNodes) Describe(to chan<- *prometheus.Desc) { to <- avoidedDesc }
-
-func (a avoidedNodes) Collect(to chan<- prometheus.Metric) {
+// Collect implements prometheus.Collector.
+func (c Collector) Collect(to chan<- prometheus.Metric) {
+	to <- prometheus.MustNewConstMetric(shareDesc, prometheus.GaugeValue, float64(c.Share()))
 	// So that the series exists in a healthy cluster.
-	to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 0, a.m.cfg.Self.Name, "none")
-
-	latest := a.m.news.Load()
-	if len(latest.Verdicts)+len(latest.Drained) == 0 || !a.m.isJudge(latest) {
-		return
+	to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 0, c.Self, "none")
+	for node, reason := range c.Reasons() {
+		to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 1, node, reason)
 	}
-	for _, node := range a.m.cfg.Nodes() {
-		if latest.Share(node.Name) == 0 {
-			to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 1, node.Name, latest.reason(node))
-		}
-	}
-}
-
-func (s *Standings) reason(node Node) string {
-	if s.Drained[node.Name] {
-		return "drained"
-	}
-	return s.Verdicts[node.Name].Signal
 }

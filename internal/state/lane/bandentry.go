@@ -201,8 +201,8 @@ func (e *BandEntry) Lane(id ID) *Entry {
 	return view
 }
 
-// leanLane is Lane followed by Entry.ForReading.
-func (e *BandEntry) leanLane(id ID) *Entry {
+// LeanLane is Lane followed by Entry.ForReading.
+func (e *BandEntry) LeanLane(id ID) *Entry {
 	view := e.Lane(id)
 	view.progress = nil
 	view.fingerprints = nil

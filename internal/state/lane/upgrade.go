@@ -105,7 +105,7 @@ func (id ID) EntriesIn(items []catalog.Item) ([]*Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, e.leanLane(id))
+		entries = append(entries, e.LeanLane(id))
 	}
 	return entries, nil
 }

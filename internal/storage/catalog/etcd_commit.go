@@ -61,6 +61,7 @@ func (e *Etcd) send(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnRespon
 			return nil, err
 		}
 		check := &lastCheck{links: e.links}
+		began := time.Now()
 		err = e.router.call(ctx, route.leader, func(ctx context.Context) error {
 			resp, err = route.member.kv().Txn(ctx, req, check.option())
 			return err
@@ -69,7 +70,7 @@ func (e *Etcd) send(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnRespon
 			return nil, ErrBroken
 		}
 		e.router.noteTerm(route, resp.GetHeader())
-		e.nearby.committed.Store(resp.GetHeader().GetRevision())
+		e.nearby.noteCommit(resp.GetHeader().GetRevision(), time.Since(began))
 		if status.Convert(err).Message() != proposalDropped {
 			return resp, err
 		}

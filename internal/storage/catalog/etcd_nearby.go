@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,12 @@ const (
 	nearbyPatience = 300 * time.Millisecond
 	// nearbyRest is how long it is then left alone.
 	nearbyRest = 30 * time.Second
+
+	// A read is slow from slowRead on, if that is also slowReadRatio times a commit, which has more to do.
+	// So many slow reads within slowReadsWithin show a member that stalls too briefly for nearbyPatience.
+	slowRead, slowReadRatio = 50 * time.Millisecond, 4
+	slowReads               = 3
+	slowReadsWithin         = 4 * time.Second
 )
 
 var errNearbyLate = errors.New("catalog: the member in this zone is late")
@@ -31,6 +39,36 @@ type nearby struct {
 	started   time.Time
 	// committed is a revision that this node's newest commit has seen.
 	committed atomic.Int64
+
+	mu         sync.Mutex
+	commitTime time.Duration // zero until there has been one
+	slowAt     []time.Time   // of the reads that count
+}
+
+func (n *nearby) noteCommit(revision int64, took time.Duration) {
+	n.committed.Store(revision)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	// It rises at once and falls slowly, so that a slow leader is not taken for a slow follower.
+	n.commitTime = max(took, n.commitTime*3/4)
+}
+
+// noteRead gives the member a rest if it keeps being slower than the leader.
+func (n *nearby) noteRead(began time.Time) {
+	now := time.Now()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.commitTime == 0 || now.Sub(began) < max(slowRead, slowReadRatio*n.commitTime) {
+		return
+	}
+	n.slowAt = slices.DeleteFunc(n.slowAt, func(at time.Time) bool { return now.Sub(at) > slowReadsWithin })
+	// The reads that one stall holds up count once.
+	if len(n.slowAt) == 0 || began.After(n.slowAt[len(n.slowAt)-1]) {
+		n.slowAt = append(n.slowAt, now)
+	}
+	if len(n.slowAt) >= slowReads {
+		n.rest()
+	}
 }
 
 // resting returns how much longer the member is left alone.
@@ -52,7 +90,9 @@ func (n *nearby) query(ctx context.Context, usual *route, req *pb.TxnRequest) *p
 	defer cancel()
 	attempt, unbind := bind(attempt, usual.current)
 	defer unbind()
+	began := time.Now()
 	resp, err := n.member.kv().Txn(attempt, req)
+	n.noteRead(began)
 	if err != nil && ctx.Err() == nil && !permanent(err) {
 		n.rest()
 	}
@@ -74,6 +114,9 @@ func (n *nearby) supervise(ctx context.Context, stream pb.Watch_WatchClient, hea
 		answered := func() bool { return heard.Load() >= max(due, 1) }
 		if err := backoff.Sleep(ctx, nearbyPatience); err != nil {
 			return err
+		}
+		if n.resting() > 0 {
+			return errNearbyLate
 		}
 		// A quiet watch must be asked. etcd ignores that while the watch is catching up.
 		for asked := 0; !answered(); asked++ {

@@ -22,6 +22,8 @@ func PutAny(ctx context.Context, s Store, names []string, data []byte) (int, err
 type nameChoice struct {
 	names  []string
 	stored string // set when the call has succeeded
+	// standIn, if set, is the name for the first hedge of a GET.
+	standIn string
 
 	mu    sync.Mutex
 	taken int
@@ -60,4 +62,30 @@ func (c *nameChoice) next(endpoints []*endpoint) string {
 	name := c.names[c.taken%len(c.names)]
 	c.taken++
 	return name
+}
+
+// OrCopies lets a GET that is late turn to another copy that PutAny may have left. A part of the store that stalls
+// now and then is never avoided, and would hold up every attempt under the one name. others returns the
+// names in the order of PutAny. The caller must check what it gets, since such a name may hold anything.
+func OrCopies(ctx context.Context, others func(name string) []string) context.Context {
+	return context.WithValue(ctx, othersKey{}, others)
+}
+
+type othersKey struct{}
+
+// withStandIn is onlyName for a GET. Its stand-in is the name that the PUT's twin has most likely taken.
+func withStandIn(ctx context.Context, name string, endpoints int) *nameChoice {
+	choice := onlyName(name)
+	others, _ := ctx.Value(othersKey{}).(func(string) []string)
+	if others == nil {
+		return choice
+	}
+	own := home(name, endpoints)
+	for _, other := range others(name) {
+		if endpoints == 1 || home(other, endpoints) != own {
+			choice.standIn = other
+			break
+		}
+	}
+	return choice
 }

@@ -253,3 +253,33 @@ func TestAnAnswerOfNotFoundPaysForHedges(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAnUrgentGetOfMiddleSizeOnAClearLinkHasTwoTwins(t *testing.T) {
+	for _, c := range []struct {
+		op       Op
+		bytes    int64
+		wasFull  bool
+		attempts int32
+	}{
+		{op: OpGet, bytes: minTripletBytes, attempts: 3},
+		{op: OpGet, bytes: minTripletBytes, wasFull: true, attempts: 2},
+		{op: OpGet, bytes: minTripletBytes - 1, attempts: 2},
+		{op: OpGet, bytes: maxTripletBytes + 1, attempts: 2},
+		{op: OpPut, bytes: minTripletBytes, attempts: 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := testHedger()
+			if c.wasFull {
+				h.uplink.fullUntil = time.Now()
+			}
+			var attempts atomic.Int32
+			_, err := race(Urgent(t.Context()), h, c.op, c.bytes, func(ctx context.Context, _ attempt) (any, error) {
+				attempts.Add(1)
+				return nil, sleep(ctx, 50*ms)
+			})
+			if err != nil || attempts.Load() != c.attempts {
+				t.Errorf("%+v: %d attempts, and %v", c, attempts.Load(), err)
+			}
+		})
+	}
+}

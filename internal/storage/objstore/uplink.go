@@ -59,6 +59,13 @@ func (u *uplink) wasFullLately() bool {
 	return u.twins < trialTwins && time.Since(u.fullUntil) < 2*strainRest
 }
 
+// hasBeenClear reports whether the link has not been full for a long while.
+func (u *uplink) hasBeenClear() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return time.Since(u.fullUntil) > 2*strainRest
+}
+
 // isOnTrial reports whether the link has been full twice in a row or for long, and has not carried many twins since.
 func (u *uplink) isOnTrial() bool { return u.wasFullLately() && u.rest > minUplinkRest }
 

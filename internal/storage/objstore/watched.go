@@ -42,6 +42,7 @@ type Watched struct {
 	folderWrites  *way
 	called        chan struct{}
 	answers       answerTimes
+	stragglers    stragglers
 }
 
 // answerTimes are how long the latest answers took, of any way.
@@ -91,7 +92,7 @@ type way struct {
 
 // Watch returns a Watched for s.
 func Watch(s Store) *Watched {
-	w := &Watched{Store: s, called: make(chan struct{}, 1)}
+	w := &Watched{Store: s, called: make(chan struct{}, 1), stragglers: stragglers{store: s}}
 	w.writes.probe = func(ctx context.Context) error { return ProbeWrite(ctx, s) }
 	w.largeWrites.probe = w.writes.probe
 	w.reads.probe = func(ctx context.Context) error { return probeRead(ctx, s) }
@@ -119,6 +120,8 @@ func (w *Watched) withFolder(ways ...*way) []*way {
 
 // Get implements Store.
 func (w *Watched) Get(ctx context.Context, name string, r Range) (data []byte, err error) {
+	ctx, end := w.stragglers.watch(ctx, OpGet, max(r.Length, 0))
+	defer func() { err = end(err) }()
 	defer func(began time.Time) { w.answers.note(began, err) }(time.Now())
 	w.begin(&w.reads)
 	defer func() { w.reads.end(err) }()
@@ -127,6 +130,8 @@ func (w *Watched) Get(ctx context.Context, name string, r Range) (data []byte, e
 
 // Put implements Store.
 func (w *Watched) Put(ctx context.Context, name string, data []byte) (err error) {
+	ctx, end := w.stragglers.watch(ctx, OpPut, int64(len(data)))
+	defer func() { err = end(err) }()
 	defer func(began time.Time) { w.answers.note(began, err) }(time.Now())
 	y := &w.writes
 	if len(data) >= probeBytes {

@@ -133,7 +133,7 @@ func (w *world) commitEveryFiveSeconds(b *broker, groups, rounds int, stall func
 
 // This is one coordinator's share of 20,000 consumers, each in a group of its own.
 func TestABusyCoordinatorStoresTenNotesASecond(t *testing.T) {
-	const groups, rounds, seconds = 20_000 / maxCoordinators, 2, 10
+	const groups, rounds, seconds = 20_000 / route.MaxCoordinators, 2, 10
 	simulate(t, func(w *world) {
 		stall, _ := w.record()
 		store := w.countNotes()
@@ -151,7 +151,7 @@ func TestABusyCoordinatorStoresTenNotesASecond(t *testing.T) {
 
 func TestOnlyTwelveBrokersHaveGroups(t *testing.T) {
 	simulate(t, func(w *world) {
-		for range maxCoordinators + 3 {
+		for range route.MaxCoordinators + 3 {
 			w.start(sighted)
 		}
 		names := make([]string, 500)
@@ -162,7 +162,7 @@ func TestOnlyTwelveBrokersHaveGroups(t *testing.T) {
 		for _, b := range must(w.brokers[0].Find(w.Context(), names...)) {
 			coordinators[b.ID] = true
 		}
-		if len(coordinators) != maxCoordinators {
+		if len(coordinators) != route.MaxCoordinators {
 			w.Errorf("these have groups: %v", coordinators)
 		}
 
@@ -173,24 +173,6 @@ func TestOnlyTwelveBrokersHaveGroups(t *testing.T) {
 			w.Errorf("the group stays with broker %d", next.self.Broker)
 		}
 	})
-}
-
-func TestCoordinatorsAreSpreadOverTheZonesAndStayAsTheClusterGrows(t *testing.T) {
-	var brokers []route.Broker
-	for id := range int32(200) {
-		brokers = append(brokers, route.Broker{ID: id, Zone: fmt.Sprint("zone-", id/20%3)})
-	}
-	small, large := chooseCoordinators(brokers[:60]), chooseCoordinators(brokers)
-	inZone := map[string]int{}
-	for i, b := range large {
-		inZone[b.Zone]++
-		if small[i] != b {
-			t.Errorf("broker %d has taken the place of %d", b.ID, small[i].ID)
-		}
-	}
-	if want := "map[zone-0:4 zone-1:4 zone-2:4]"; fmt.Sprint(inZone) != want {
-		t.Errorf("they are in %v", inZone)
-	}
 }
 
 // The commits name a partition twice, one that does not exist, and metadata that is too large.

@@ -18,6 +18,8 @@ type stalledTail struct {
 	resume chan struct{}
 }
 
+func (*stalledTail) Landed(lane.ID, segment.Ref, int) {}
+
 func (s *stalledTail) Staged(segment.Ref, *segment.Block) {
 	s.staged.Add(1)
 	<-s.resume

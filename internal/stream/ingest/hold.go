@@ -29,7 +29,17 @@ type heldRequest struct {
 
 // hasRoom reports whether the next flush can take more. The caller holds w.mu.
 func (w *Writer) hasRoom() bool {
-	return w.stopped || w.bytes < w.window.Room()*w.cfg.SegmentBytes
+	room := min(w.window.Limit(), w.fitting) - w.window.InFlight()
+	return w.stopped || w.bytes < room*w.cfg.SegmentBytes
+}
+
+// noteQueue takes in an upload that has succeeded. The window shrinks only once uploads have been slow, and
+// by then a queue that grows fast is too long for the newest. So this says how many would end in time, by Little's law.
+func (w *Writer) noteQueue(u *upload, took time.Duration) {
+	w.fitting = maxUploads
+	if took > w.cfg.Timeout/4 {
+		w.fitting = max(int(time.Duration(u.inFlight)*(w.cfg.Timeout*3/4)/took), minUploads)
+	}
 }
 
 // admitHeld gathers as many held requests as there is room for.

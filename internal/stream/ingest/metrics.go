@@ -17,6 +17,27 @@ type metrics struct {
 	refused                                  *prometheus.CounterVec
 
 	claimSeconds, uploadSeconds, ackSeconds prometheus.Histogram
+	stages                                  stages
+}
+
+// stages are the steps of an event's way in, in their order. Together they are its time in this broker.
+type stages struct {
+	gather, encode, claim, put, earlierClaims, commit prometheus.Observer
+}
+
+func secondsBuckets() []float64 { return prometheus.ExponentialBuckets(0.002, 1.5, 21) }
+
+func newStages(f promauto.Factory) stages {
+	seconds := f.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "tarn_ingest_stage_seconds",
+		Help:    "Time of each step of a write: gather (the longest wait for a flush), encode, claim, put, earlier_claims and commit.",
+		Buckets: secondsBuckets(),
+	}, []string{"stage"})
+	stage := func(name string) prometheus.Observer { return seconds.WithLabelValues(name) }
+	return stages{
+		gather: stage("gather"), encode: stage("encode"), claim: stage("claim"), put: stage("put"),
+		earlierClaims: stage("earlier_claims"), commit: stage("commit"),
+	}
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -26,7 +47,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	}
 	seconds := func(name, help string) prometheus.Histogram {
 		return f.NewHistogram(prometheus.HistogramOpts{
-			Name: "tarn_ingest_" + name + "_seconds", Help: help, Buckets: prometheus.ExponentialBuckets(0.002, 1.5, 21),
+			Name: "tarn_ingest_" + name + "_seconds", Help: help, Buckets: secondsBuckets(),
 		})
 	}
 	m := &metrics{
@@ -44,6 +65,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		uploadSeconds: seconds("upload", "Time from a flush until its segment is in the store."),
 		claimSeconds:  seconds("claim", "Time that an encoded segment waited for its claims."),
 		ackSeconds:    seconds("ack", "Time from a flush until a band's batches are answered."),
+		stages:        newStages(f),
 	}
 	for _, reason := range []string{"backlog", "held", "moved", "overloaded", "refused", "sequence", "unknown"} {
 		m.refused.WithLabelValues(reason)

@@ -123,6 +123,7 @@ func (s *sequencers) sendNew(b *band) {
 		}
 		o.request = &sequence.Offer{
 			Band: o.band, Segment: o.upload.name, Broker: s.cfg.Broker, Era: o.upload.era, Blocks: o.offeredBlocks(), Term: b.term, After: b.head,
+			Loss: sequence.LossOf(s.cfg.Lost()),
 		}
 		s.post(b.link, o.request)
 		if o.report.Sealed {
@@ -140,6 +141,7 @@ func (s *sequencers) sendAll(b *band) {
 		again := *o.request
 		again.Term = b.term
 		again.Resent = true
+		again.Loss = sequence.LossOf(s.cfg.Lost())
 		o.resent = true
 		s.post(b.link, &again)
 		s.sendReport(o)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
 )
@@ -213,6 +214,12 @@ func (s *sequencers) turnTo(b *band, broker, replace int32) {
 // Receive implements sequence.Receiver.
 func (l *link) Receive(reply sequence.Reply) {
 	s := l.s
+	if landed, is := reply.(*sequence.Landed); is {
+		for _, b := range landed.Blocks {
+			s.cfg.Tail.Landed(b.Lane, segment.Ref{Segment: landed.Object, Offset: b.Offset, Length: b.Length}, b.Bytes)
+		}
+		return
+	}
 	s.mu.Lock()
 	defer s.unlock()
 	if s.links[l.broker] != l {

@@ -15,7 +15,7 @@ func TestASurgeExplainsDelaysBeforeItIsCommitted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const usual, tick = 500 << 10, 100 * ms
-				l := New(nil, nil)
+				l := New(Config{})
 				for range 2 * time.Minute / tick {
 					l.Arrived("producer", usual, ms)
 					l.Committed(Commit{Bytes: usual, Submitted: time.Now(), Took: 150 * ms})
@@ -39,7 +39,7 @@ func TestASurgeExplainsDelaysBeforeItIsCommitted(t *testing.T) {
 func TestALinkThatHasJustFilledExplainsDelays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const usual, tick = 600 << 10, 100 * ms
-		l := New(nil, nil)
+		l := New(Config{})
 		carry := func(bytes int, took, span time.Duration) {
 			for range span / tick {
 				l.Arrived("producer", bytes, ms)

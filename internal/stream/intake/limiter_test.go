@@ -12,7 +12,7 @@ import (
 
 // limitedTo returns a Limiter whose window stays as it is, since it hears of no commits.
 func limitedTo(bytes int) *Limiter {
-	l := New(nil, nil)
+	l := New(Config{})
 	l.window = window{bytes: bytes, delay: targetDelay, heldBack: time.Now()}
 	l.lastStored = time.Now().Add(time.Hour)
 	return l
@@ -87,7 +87,7 @@ func TestSlowSendersMakeABrokerFullOnlyIfTheyAreSeveralAndMost(t *testing.T) {
 		want                    bool
 	}{{1, 0, false}, {4, 0, true}, {4, 20 << 20, false}} {
 		synctest.Test(t, func(t *testing.T) {
-			l := New(nil, nil)
+			l := New(Config{})
 			l.Committed(Commit{Bytes: 1, Took: 100 * ms})
 			for i := range 12 {
 				l.Arrived(i%c.slowSources, 1<<20, time.Second)

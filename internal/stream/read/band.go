@@ -31,6 +31,8 @@ type bandFollower struct {
 	watched atomic.Bool
 	// lost is set while the band cannot be read, and may be moving on unseen.
 	lost atomic.Bool
+	// complete is set once older entries have been read, or tried. See recall.go.
+	complete atomic.Bool
 
 	mu       sync.Mutex    // guards the lanes too
 	head     lane.Position // of the newest entry that was dealt out
@@ -38,6 +40,7 @@ type bandFollower struct {
 	fetched  time.Time
 	heard    time.Time
 	stopFeed func()
+	recalled chan struct{} // closed when complete is set
 }
 
 func (r *Reader) follower(id lane.ID) *follower { return r.band(id.Band()).lane(id) }
@@ -92,13 +95,13 @@ func (b *bandFollower) committed(e *lane.BandEntry) {
 // and what was missed is found through a plan.
 func (b *bandFollower) extend(entries []*lane.BandEntry) {
 	// This is outside the lock, since spawn takes Reader.mu, and tidying takes that first.
-	for _, name := range b.add(entries) {
-		b.r.spawn(func(ctx context.Context) { b.r.preloads.fetch(ctx, name) })
+	for _, load := range b.add(entries) {
+		b.r.tail.blocks.begin(load)
 	}
 }
 
-// add returns the segments that must now be preloaded.
-func (b *bandFollower) add(entries []*lane.BandEntry) (segments []string) {
+// add returns the preloads that must now be begun.
+func (b *bandFollower) add(entries []*lane.BandEntry) (loads []*segmentLoad) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
@@ -118,16 +121,15 @@ func (b *bandFollower) add(entries []*lane.BandEntry) (segments []string) {
 			if !how.afresh && e.Filled(f.id) == 0 {
 				continue
 			}
-			entry := e.Lane(f.id)
-			if f.add(entry, how) {
-				segments = append(segments, entry.Block.Segment)
+			if load := f.add(e.LeanLane(f.id), how); load != nil {
+				loads = append(loads, load)
 			}
 		}
 	}
 	if b.head != before {
 		b.publish()
 	}
-	return segments
+	return loads
 }
 
 // publish shows all lanes before it wakes anybody, so that a fetch over several looks once.
@@ -142,7 +144,7 @@ func (b *bandFollower) publish() {
 }
 
 // arrive ends the preloading of those of the blocks that are b's, whether or not it worked.
-func (b *bandFollower) arrive(preloads []preload) {
+func (b *bandFollower) arrive(preloads []*preload) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, l := range preloads {

@@ -46,8 +46,19 @@ type window []*recent
 type recent struct {
 	*lane.Entry
 	arrived time.Time
-	block   *atomic.Pointer[content] // holds the block if this broker wrote or preloaded it, until it is evicted
-	coming  bool                     // its block is being preloaded; guarded by bandFollower.mu
+	// unit is where its block is or was, if that is known. It saves looking in the caches.
+	unit atomic.Pointer[unit]
+	// askedAfter is how long after it arrived a walk last looked ahead to it.
+	askedAfter atomic.Int64
+
+	coming  bool          // its block is being preloaded; guarded by bandFollower.mu
+	getTook time.Duration // for what was left of that; guarded likewise
+}
+
+func newRecent(e *lane.Entry, arrived time.Time) *recent {
+	next := &recent{Entry: e, arrived: arrived}
+	next.askedAfter.Store(int64(-claimLife))
+	return next
 }
 
 func (w window) end(slot lane.Slot) record.Offset {
@@ -80,25 +91,28 @@ type arrival struct {
 	live   bool // it has just been committed
 }
 
-// add appends an entry, and reports whether its segment must now be preloaded.
-func (f *follower) add(e *lane.Entry, how arrival) (preload bool) {
+// add appends an entry. It returns a load that the caller must begin, or nil.
+func (f *follower) add(e *lane.Entry, how arrival) (load *segmentLoad) {
 	r := f.band.r
-	next := &recent{Entry: e.ForReading(), arrived: how.at, block: r.tail.peek(blockKey(e.Block))}
-	own := next.block.Load() != nil
-	if how.live && e.BlockBytes > 0 {
-		r.pace.wrote(e.BlockBytes, own, f.replays.count(how.at), how.at)
-	}
+	next := newRecent(e, how.at)
 	if how.afresh {
 		f.entries = nil
-	} else if !own && f.awaited(e) {
-		preload = r.preloads.add(f, next)
+	}
+	if !how.afresh && f.awaited(e) {
+		load = r.preloadEntry(f, next)
+	} else {
+		next.unit.Store(r.tail.peek(blockKey(e.Block)))
+	}
+	if how.live && e.BlockBytes > 0 {
+		u := next.unit.Load()
+		r.pace.wrote(e.BlockBytes, u != nil && u.staged, f.replays.count(how.at), how.at)
 	}
 	if next.coming {
 		f.coming++
 	}
 	f.entries = append(f.entries, next)
 	f.changed = true
-	return preload
+	return load
 }
 
 // awaited reports whether e has events for a consumer at the tail.
@@ -116,6 +130,7 @@ func (f *follower) noteTailed(slot lane.Slot) {
 
 func (f *follower) arrive(e *recent) {
 	e.coming = false
+	e.getTook = time.Since(e.arrived)
 	f.coming--
 	f.changed = true
 }
@@ -143,6 +158,10 @@ func (f *follower) publish() (news lane.SlotSet) {
 
 	for i := ready; i >= 0 && w[i].Position > f.announced; i-- {
 		news |= w[i].Filled()
+		if f.awaited(w[i].Entry) {
+			f.band.r.getSeconds.Observe(w[i].getTook.Seconds())
+			f.band.r.earlierGetsSeconds.Observe((time.Since(w[i].arrived) - w[i].getTook).Seconds())
+		}
 	}
 	if w[0].Position > f.announced {
 		news = ^lane.SlotSet(0) // entries may have been missed

@@ -57,6 +57,6 @@ func (c *cache) loadedBlocks() (blocks []keptBlock) {
 
 func (c *cache) insertAll(blocks []keptBlock) {
 	for _, b := range blocks {
-		c.insert(b.key, &content{block: b.block}, b.bytes)
+		c.insert(b.key, &content{block: b.block}, b.bytes, false)
 	}
 }

@@ -23,7 +23,7 @@ func TestAnOverloadedBrokerMakesFewPlansAtOnceAndGoesOnToTheNext(t *testing.T) {
 			defer r.cancel()
 			for range 2 {
 				for offset := range record.Offset(wanted) {
-					r.plans.request(at, offset, nil)
+					r.plans.request(at, offset, nil, planFiles)
 				}
 				synctest.Wait()
 				r.plans.mu.Lock()

@@ -16,6 +16,8 @@ const (
 	maxPageGets = 384
 	// maxJoinedBytes of page groups are fetched together.
 	maxJoinedBytes = 24 << 20
+	// maxPrefetches bounds the loads that nobody needs yet.
+	maxPrefetches = 64
 	// plannedLife is for how long a page group is worth fetching early, or keeping, after it was last expected.
 	plannedLife = 10 * time.Second
 
@@ -32,6 +34,9 @@ const (
 // their turn. Fetching whole row groups instead would cost a lone partition eighty
 // times its bytes.
 //
+// It is also the replay's read-ahead. A page group takes a fifth of the room that its batches
+// do, so groups are fetched far ahead, and decoded only shortly before their turn.
+//
 // It keeps groups after their turn too, while there is room. The cache evicts some before
 // they are read, and to fetch those again, each by itself, took most of a replay's GETs.
 type pageLoader struct {
@@ -44,6 +49,7 @@ type pageLoader struct {
 	used    list.List // the keys of those that have had their turn, oldest first
 
 	bytes, unusedBytes int64 // of held, and of those that await their turn
+	prefetching        int
 }
 
 // An interest is the partitions that have planned to read a page group.
@@ -97,17 +103,55 @@ func (l *pageLoader) isDear(key unitKey) bool {
 	return l.held[key] == nil && room < min(maxJoinedBytes, l.budget/2)
 }
 
-// get returns the bytes of a page group, which must not be changed.
-func (l *pageLoader) get(ctx context.Context, f *file, group int) ([]byte, error) {
-	g := &f.footer.Groups[group]
-	if !g.SharesRowGroup() {
-		return l.gatherer.Get(ctx, f.object, objstore.Range{Offset: g.Offset, Length: g.Length})
+// has reports whether a page group is here, or on its way.
+func (l *pageLoader) has(key unitKey) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.held[key] != nil
+}
+
+// An allowance reports whether so many more bytes may be fetched before they are needed.
+type allowance func(bytes int64) bool
+
+func unpaced(int64) bool { return true }
+
+// hasArrived reports whether a page group could be decoded at once.
+func (l *pageLoader) hasArrived(key unitKey) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.held[key] != nil && isClosed(l.held[key].done)
+}
+
+// prefetch reports whether a page group is here or on its way, ahead of its turn. If it returns a load, the caller must fetch that.
+func (l *pageLoader) prefetch(f *file, group int, allow allowance) (load *pageLoad, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held[f.key(group)] != nil {
+		return nil, true
 	}
-	time.Sleep(joinTime) // for the other plans of the same fetch
+	length := f.footer.Groups[group].Length
+	// Some room is kept for those who need a group now. And with little more than that, each group would come by itself.
+	joined := min(maxJoinedBytes, l.budget/4)
+	room := l.budget - l.unusedBytes - joined
+	if max(length, joined) > room || l.prefetching >= maxPrefetches || !allow(length) {
+		return nil, false
+	}
+	l.prefetching++
+	load = l.newLoad(f, group, joined, allow)
+	load.early = true
+	l.makeRoom(0)
+	return load, true
+}
+
+// get returns the bytes of a page group, which must not be changed.
+func (l *pageLoader) get(ctx context.Context, f *file, group int, allow allowance) ([]byte, error) {
+	if !l.has(f.key(group)) {
+		time.Sleep(joinTime) // for the other plans of the same fetch
+	}
 	for {
-		held, load := l.claim(f, group)
+		held, load := l.claim(f, group, allow)
 		if load != nil {
-			l.fetch(ctx, f, load)
+			l.fetch(ctx, load)
 			return held.data, held.err
 		}
 		select {
@@ -124,13 +168,15 @@ func (l *pageLoader) get(ctx context.Context, f *file, group int) ([]byte, error
 
 // A pageLoad is neighbouring page groups that are fetched together.
 type pageLoad struct {
+	file       *file
+	early      bool // nobody needs it yet
 	groups     map[int]*heldGroup
 	bytes      int64
 	spareBytes int64 // the unwanted ones that their readers pay for
 }
 
 // claim gives a page group its turn. If it returns a load, the caller must fetch it.
-func (l *pageLoader) claim(f *file, group int) (*heldGroup, *pageLoad) {
+func (l *pageLoader) claim(f *file, group int, allow allowance) (*heldGroup, *pageLoad) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if held := l.held[f.key(group)]; held != nil {
@@ -138,21 +184,28 @@ func (l *pageLoader) claim(f *file, group int) (*heldGroup, *pageLoad) {
 		return held, nil
 	}
 
-	load := &pageLoad{groups: map[int]*heldGroup{}}
+	load := l.newLoad(f, group, maxJoinedBytes, allow)
+	l.use(f.key(group))
+	l.makeRoom(0)
+	return load.groups[group], load
+}
+
+// newLoad takes a page group, and its planned neighbours up to maxBytes in all.
+func (l *pageLoader) newLoad(f *file, group int, maxBytes int64, allow allowance) *pageLoad {
+	load := &pageLoad{file: f, groups: map[int]*heldGroup{}}
 	l.add(load, f, group)
 	groups := f.footer.Groups
 	for _, step := range []int{1, -1} {
 		for i := group + step; 0 <= i && i < len(groups) && groups[i].IsBeside(&groups[group]); i += step {
 			due := l.planned[f.key(i)] != nil && l.held[f.key(i)] == nil
-			if !due || load.bytes+groups[i].Length > maxJoinedBytes || !l.makeRoom(groups[i].Length) {
+			length := groups[i].Length
+			if !due || load.bytes+length > maxBytes || !l.makeRoom(length) || !allow(length) {
 				break
 			}
 			l.add(load, f, i)
 		}
 	}
-	l.use(f.key(group))
-	l.makeRoom(0)
-	return load.groups[group], load
+	return load
 }
 
 // add puts a page group into a load, and forgets who had planned to read it.
@@ -172,7 +225,8 @@ func (l *pageLoader) add(load *pageLoad, f *file, group int) {
 	load.spareBytes += length*partitions*fetchPercent/100 - length
 }
 
-func (l *pageLoader) fetch(ctx context.Context, f *file, load *pageLoad) {
+func (l *pageLoader) fetch(ctx context.Context, load *pageLoad) {
+	f := load.file
 	var parts []objstore.Part
 	for i, held := range load.groups {
 		held.data = headroom.Bytes(held.bytes)
@@ -182,6 +236,9 @@ func (l *pageLoader) fetch(ctx context.Context, f *file, load *pageLoad) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if load.early {
+		l.prefetching--
+	}
 	for i, held := range load.groups {
 		if err != nil && l.held[f.key(i)] == held {
 			l.drop(f.key(i))

@@ -64,7 +64,7 @@ func (s *pagedStore) Get(_ context.Context, _ string, r objstore.Range) ([]byte,
 }
 
 func (s *pagedStore) read(t *testing.T, l *pageLoader, group int) {
-	got, err := l.get(t.Context(), s.file, group)
+	got, err := l.get(t.Context(), s.file, group, unpaced)
 	if err != nil || !bytes.Equal(got, s.file.footer.Groups[group].Of(s.data)) {
 		t.Errorf("page group %d is wrong: %v", group, err)
 	}
@@ -126,7 +126,7 @@ func TestPageGroupsAreFetchedForLittleMoreThanTheirBytes(t *testing.T) {
 	run(1<<30, func(t *testing.T, l *pageLoader) {
 		expectAll(l)
 		s.failing.Store(true)
-		if _, err := l.get(t.Context(), s.file, 0); err == nil {
+		if _, err := l.get(t.Context(), s.file, 0, unpaced); err == nil {
 			t.Error("a failure went unnoticed")
 		}
 		s.failing.Store(false)

@@ -4,6 +4,7 @@ package route
 
 import (
 	"maps"
+	"slices"
 	"strings"
 )
 
@@ -16,8 +17,10 @@ func (t *Table) noteZones(old *Table) {
 	for zone := range t.zones {
 		t.everZones[zone] = true
 	}
-	for zone := range t.from.plan.Owners {
-		t.everZones[zone] = true
+	for _, c := range t.from.seating.Cells {
+		for zone := range c.Seats {
+			t.everZones[zone] = true
+		}
 	}
 }
 
@@ -34,17 +37,11 @@ func (t *Table) HomeOf(name string) (home string) {
 }
 
 // SoleLeader returns the broker for a group of clients that must be shown one for all partitions.
-// It is one that has lanes, if any has. It does not depend on their topics, so all of the group agree.
+// It is one that has a seat, if any has. It does not depend on their topics, so all of the group agree.
 func (t *Table) SoleLeader(group uint8) Broker {
-	owns := make([]bool, len(t.candidates))
-	for _, owner := range t.owners {
-		owns[owner] = true
-	}
-	var writers []Broker
-	for i, b := range t.candidates {
-		if owns[i] || len(t.owners) == 0 {
-			writers = append(writers, b)
-		}
+	writers := slices.DeleteFunc(slices.Clone(t.candidates), func(b Broker) bool { return !t.Writes(b.ID) })
+	if len(writers) == 0 {
+		writers = t.candidates
 	}
 	return highest(writers, uint64(group))
 }

@@ -13,7 +13,7 @@ type routingItem struct {
 	revision catalog.Revision
 	value    []byte
 
-	plan         *plan         // for planKey: as much as could be read
+	seating      seating       // for seatingKey, unless it is damaged
 	announcement *announcement // nil if it is none, or is damaged
 }
 
@@ -41,21 +41,19 @@ func (r *Router) decode(items []catalog.Item) []routingItem {
 
 func decodeItem(item catalog.Item) (routingItem, error) {
 	decoded := routingItem{key: item.Key, revision: item.Revision, value: item.Value}
-	switch item.Key {
-	case storeCheckKey:
-		return decoded, nil
-	case planKey:
-		decoded.plan = new(plan)
-		return decoded, planFormat.Unmarshal(item.Value, decoded.plan)
+	switch {
+	case item.Key == seatingKey:
+		var s seating
+		if err := seatingFormat.Unmarshal(item.Value, &s); err != nil {
+			return decoded, err
+		}
+		decoded.seating = s
+	case strings.HasPrefix(item.Key, brokerPrefix) || strings.HasPrefix(item.Key, leavingPrefix):
+		var a announcement
+		if err := brokerFormat.Unmarshal(item.Value, &a); err != nil {
+			return decoded, err
+		}
+		decoded.announcement = &a
 	}
-	var a announcement
-	format := brokerFormat
-	if strings.HasPrefix(item.Key, starvedPrefix) || strings.HasPrefix(item.Key, stayingPrefix) {
-		format = starvedFormat
-	}
-	if err := format.Unmarshal(item.Value, &a); err != nil {
-		return decoded, err
-	}
-	decoded.announcement = &a
 	return decoded, nil
 }

@@ -138,11 +138,12 @@ func including(brokers []Broker, extra Broker) []Broker {
 // is the zero time if the broker is in it, or is left out for being slow.
 func (r *Router) DrainedSince() time.Time { return r.view.Load().drained[r.cfg.Self] }
 
-// noteDrains takes in which of the brokers that v avoids are drained.
-func (v *view) noteDrains(before *view, latest *news, drained func(broker int32) bool) {
+// noteDrains takes in which of the brokers that v avoids are drained, and can be expected to answer promptly.
+func (v *view) noteDrains(before *view, running []Broker) {
+	slow := v.seating.leftOut()
 	v.drained = map[Broker]time.Time{}
-	for b := range latest.announced {
-		if v.avoids(b.ID) && drained(b.ID) {
+	for _, b := range running {
+		if _, isSlow := slow[b.ID]; v.avoids(b.ID) && !isSlow {
 			v.drained[b] = cmp.Or(before.drained[b], time.Now())
 		}
 	}
@@ -159,7 +160,7 @@ func (r *Router) WroteLately(broker int32) bool {
 // rememberWriters is for a table that is being replaced. The caller holds r.mu.
 func (r *Router) rememberWriters(old *Table) {
 	maps.DeleteFunc(r.lastWriter, func(_ int32, last time.Time) bool { return time.Since(last) >= longestAnswer })
-	for broker := range old.writing() {
+	for broker := range old.seated {
 		r.lastWriter[broker] = time.Now()
 	}
 }

@@ -6,8 +6,18 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/health"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
+
+// storeSlow stores cells by which only some brokers are slow.
+func (r *Router) storeSlow(t *testing.T, ids ...int32) {
+	s := seating{Slow: map[int32]slowBroker{}}
+	for _, id := range ids {
+		s.Slow[id] = slowBroker{Strikes: 1}
+	}
+	must(0, r.commit(t.Context(), nil, catalog.Put(seatingKey, seatingFormat.Marshal(s))))
+	must(0, r.Sync(t.Context()))
+}
 
 func TestAStoppingBrokerHasNoLanesButCanStillBeListed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -41,7 +51,13 @@ func TestADrainedBrokerCanBeListedForAWhileUnlessItIsSlowOrGone(t *testing.T) {
 		other, stopOther := startRouter(t, cfg, 1)
 		defer stopOther()
 		avoidOther := func(drained bool) {
-			r.SetShares(func(id int32) int { return 100 * int(1-id) }, func(int32) bool { return drained })
+			if !drained {
+				r.storeSlow(t, 1)
+			}
+			r.SetDrained(func(id int32) bool { return drained && id == 1 })
+			if drained {
+				r.storeSlow(t)
+			}
 		}
 		expect := func(when string, want int) {
 			t.Helper()
@@ -78,12 +94,7 @@ func TestADrainedBrokerCanBeListedForAWhileUnlessItIsSlowOrGone(t *testing.T) {
 func TestABrokerLingersWhileItIsAvoidedAndForAMomentAfterItsLeaseHasEnded(t *testing.T) {
 	onRoll(t, func(t *testing.T, r *roll) {
 		slow, silent := r.all[0], r.all[1]
-		r.SetShares(func(broker int32) int {
-			if broker == slow.ID {
-				return 0
-			}
-			return health.FullShare
-		}, func(int32) bool { return false })
+		r.storeSlow(t, slow.ID)
 		r.unlist(silent)
 		expect := func(when string, want ...Broker) {
 			t.Helper()

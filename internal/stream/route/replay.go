@@ -5,39 +5,48 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-// replayRun is how many neighbouring lanes are replayed by the same spare. They
-// share table files, whose footers and pages would otherwise be read twice.
-const replayRun = 4
+// Neighbouring partitions are replayed by the same spare. They share table files, whose footers and pages would
+// otherwise be read twice. But a topic is cut into replayRuns, since one of few partitions may be very busy.
+const (
+	minReplayRun, maxReplayRun = 4, 4 * lane.Slots
+	replayRuns                 = 8
+)
 
-// Replayer returns the spare that should serve a lane's old events, if there is one.
-func (t *Table) Replayer(id lane.ID) (_ Broker, ok bool) {
+// Replayer returns the spare that should serve a partition's old events, if there is one.
+func (t *Table) Replayer(of *topic.Topic, partition int32) (_ Broker, ok bool) {
+	run := min(max(of.Partitions/replayRuns, minReplayRun), maxReplayRun)
+	id, slot := of.Place(partition - partition%run)
 	replayers := t.replayers()
-	return highest(replayers, uint64(id/replayRun)), len(replayers) > 0
+	return highest(replayers, uint64(id)*lane.Slots+uint64(slot)), len(replayers) > 0
 }
 
-// findReplayers returns the healthy spares. It leaves out those beside a writer, unless that is all of them.
+// findReplayers returns the spares. It leaves out those beside a writer, and then the noisy, unless that is all of them.
 func (t *Table) findReplayers() []Broker {
-	healthy := slices.DeleteFunc(slices.Clone(t.Spares()), func(b Broker) bool {
-		_, limited := t.shares[b.ID]
-		return limited
-	})
-	apart := slices.DeleteFunc(slices.Clone(healthy), t.BesideAWriter)
-	if len(apart) > 0 {
-		return apart
+	replayers := t.Spares()
+	for _, unfit := range []func(Broker) bool{t.BesideAWriter, t.IsNoisy} {
+		if fit := slices.DeleteFunc(slices.Clone(replayers), unfit); len(fit) > 0 {
+			replayers = fit
+		}
 	}
-	return healthy
+	return replayers
 }
+
+// IsNoisy reports whether b is a spare that stalls, or whose machine does.
+func (t *Table) IsNoisy(b Broker) bool { return slices.Contains(t.cells.Noisy, b.ID) }
 
 // BesideAWriter reports whether b shares its machine's network with another broker that
-// has a lane. Brokers that advertise a loopback address use no network.
+// has a seat. Brokers that advertise a loopback address use no network.
 func (t *Table) BesideAWriter(b Broker) bool {
 	address, err := netip.ParseAddr(b.machine())
 	if b.machine() == "localhost" || err == nil && address.IsLoopback() {
 		return false
 	}
-	return slices.ContainsFunc(t.Brokers, func(other Broker) bool {
-		return other.ID != b.ID && other.machine() == b.machine() && t.Writes(other.ID)
-	})
+	others := t.seatMachines[b.machine()]
+	if t.Writes(b.ID) {
+		others--
+	}
+	return others > 0
 }

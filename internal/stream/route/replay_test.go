@@ -1,44 +1,80 @@
 package route
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
 func TestReplaysGoToHealthySparesAwayFromWriters(t *testing.T) {
-	f := newFleet(t, 64_000, "a", "b", "c")
-	f.run(600_000, 30*time.Second)
-	slow, _ := f.table.InZone("b").Replayer(0)
-	f.view.shares = map[int32]int{slow.ID: 50}
-	f.route()
+	t.Parallel()
+	f := newWarmFleet(t, threeZones...)
+	slow := f.seat(0, "b")
+	f.slow = func(b Broker) bool { return b == slow }
+	f.run(fleetPeak, 5*time.Second)
 
 	used := map[int32]bool{}
-	for id := range lane.ID(1000) {
-		b, ok := f.table.InZone("b").Replayer(id)
-		if !ok || b.Zone != "b" || b.ID == slow.ID || f.table.Writes(b.ID) || f.table.BesideAWriter(b) {
-			t.Fatalf("lane %d is replayed by %+v (%v)", id, b, ok)
+	for _, of := range f.topics.All() {
+		for partition := range of.Partitions {
+			b, ok := f.table.InZone("b").Replayer(of, partition)
+			if !ok || b.Zone != "b" || b.ID == slow.ID || f.table.Writes(b.ID) || f.table.BesideAWriter(b) {
+				t.Fatalf("partition %d of %s is replayed by %+v (%v)", partition, of.Name, b, ok)
+			}
+			used[b.ID] = true
 		}
-		used[b.ID] = true
 	}
 	if len(used) < 20 {
 		t.Errorf("only %d spares replay", len(used))
 	}
 }
 
+func TestATopicOfOneLaneIsReplayedBySeveralSpares(t *testing.T) {
+	topics, members := smallTopics(t, 16), brokers(30)
+	table := newTable(&view{members: members, capacity: SeatEvents}, members, topics)
+	used := map[int32]int{}
+	for partition := range int32(16) {
+		b, _ := table.Replayer(topics.All()[0], partition)
+		used[b.ID]++
+	}
+	if len(used) < 3 || len(used) > 16/minReplayRun {
+		t.Errorf("the spares have %v partitions", used)
+	}
+}
+
 func TestSparesOnOneMachineShareANetworkUnlessItIsLoopback(t *testing.T) {
-	topics := bigTopics(t).Topics.Current()
-	twoWriters := plan{Owners: map[string][]int32{anyZone: slices.Repeat([]int32{0, 1}, 500)}}
+	topics := smallTopics(t, 120)
 	for host, shared := range map[string]bool{"10.0.0.1": true, "127.0.0.1": false, "::1": false} {
 		members := brokers(3)
 		for i := range members {
 			members[i].Host = host
 		}
-		table := newTable(&view{members: members, capacity: 64_000, plan: twoWriters}, members, topics)
-		if b, ok := table.Replayer(0); !ok || table.BesideAWriter(b) != shared {
+		table := newTable(&view{members: members, capacity: SeatEvents}, members, topics)
+		if b, ok := table.Replayer(topics.All()[0], 0); !ok || table.BesideAWriter(b) != shared {
 			t.Errorf("on %s the replayer is %+v (%v), and beside a writer: %v", host, b, ok, !shared)
 		}
+	}
+}
+
+func TestCoordinatorsAreSpreadOverTheZonesAwayFromSeatsAndStay(t *testing.T) {
+	t.Parallel()
+	everybody := fleetBrokers(200, threeZones)
+	f := newFleetOf(t, everybody[:150], SeatEvents, threeZones...)
+	first := f.table.Coordinators()
+	inZone := map[string]int{}
+	for _, b := range first {
+		inZone[b.Zone]++
+		if f.table.Writes(b.ID) || f.table.BesideAWriter(b) {
+			t.Errorf("%v is on a seat's machine", b)
+		}
+	}
+	if fmt.Sprint(inZone) != "map[a:4 b:4 c:4]" {
+		t.Errorf("they are in %v", inZone)
+	}
+
+	f.setRunning(everybody)
+	f.slow = machineOf(f.seat(0, "a"), f.seat(1, "b"))
+	if f.run(fleetPeak, time.Minute); f.moves[moveSwap] != 2 || !slices.Equal(f.table.Coordinators(), first) {
+		t.Errorf("after the cluster has grown, and %v, they are %v", f.moves, f.table.Coordinators())
 	}
 }

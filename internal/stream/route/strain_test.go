@@ -1,29 +1,53 @@
 package route
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/tarnhq/tarn/internal/state/lane"
-)
-
-func TestABusyWritersEventsCountForMore(t *testing.T) {
+func TestAStrainedSeatsEventsCountForMore(t *testing.T) {
 	for name, c := range map[string]struct {
-		busy         []float64
-		events, want int
+		busy []float64
+		load float64
+		full bool
+		want int
 	}{
-		"ordinary events":     {[]float64{0.25, 0.25, 0.25}, 1000, 1000},
-		"dear events":         {[]float64{1, 1, 1}, 500, 2000},
-		"a burst":             {[]float64{0.125, 1, 1}, 500, 500},
-		"work of other kinds": {[]float64{1, 1, 1}, 10, 10 * mostStrain},
+		"ordinary events":     {[]float64{0.25, 0.25, 0.25}, 1, false, 50},
+		"dear events":         {[]float64{1, 1, 1}, 0.5, false, 200},
+		"a burst":             {[]float64{0.125, 1, 1}, 0.5, false, 25},
+		"work of other kinds": {[]float64{1, 1, 1}, 0.01, false, mostCost},
+		"a narrow link":       {[]float64{0, 0, 0}, 0.01, true, 100 * fullStrain},
+		"full for a moment":   {[]float64{0, 0}, 0.01, true, 0},
 	} {
 		var s strain
-		events := map[lane.ID]int{}
+		var got int
 		for _, busy := range c.busy {
-			events[7] = c.events
-			s.weigh(events, float64(c.events), busy, 1000)
+			got = s.add(c.load, busy, c.full)
 		}
-		if events[7] != c.want {
-			t.Errorf("%s: %d events count as %d, want %d", name, c.events, events[7], c.want)
+		if got != c.want {
+			t.Errorf("%s: the strain is %d%%, want %d%%", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyAStarvedBrokerOfALargeClusterWithABacklogIsOverwhelmed(t *testing.T) {
+	for name, c := range map[string]struct {
+		brokers          int
+		starved, backlog bool
+		want             bool
+	}{
+		"all three":       {fewestOverwhelmed, true, true, true},
+		"no backlog":      {fewestOverwhelmed, true, false, false},
+		"not starved":     {fewestOverwhelmed, false, true, false},
+		"a small cluster": {fewestOverwhelmed - 1, true, true, false},
+	} {
+		var r Router
+		var v view
+		if c.backlog {
+			v.seating.Backlog.Began = 1
+		}
+		r.view.Store(&v)
+		r.news.Store(&news{running: brokers(c.brokers)})
+		r.starved.Store(c.starved)
+		if r.Overwhelmed() != c.want {
+			t.Errorf("%s: overwhelmed is %v", name, !c.want)
 		}
 	}
 }

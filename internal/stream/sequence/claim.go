@@ -71,7 +71,7 @@ func (t *tenure) tryClaim(o *offer) bool {
 			return true
 		}
 	}
-	if o.doubtful || !t.mayClaim() || o.member.record.isOnProbation() && !o.report.Stored {
+	if o.doubtful || !t.mayClaim() || !o.report.Stored && t.isInDoubt(o.member) {
 		return false
 	}
 	if _, open := t.s.cfg.Cluster.CurrentEra(); !open {

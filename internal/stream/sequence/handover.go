@@ -55,7 +55,10 @@ type handover struct {
 
 func (t *tenure) considerHandover() {
 	self, hinted := t.s.cfg.Broker, t.b.hinted()
-	if hinted == self || t.b.takeover.keepsFrom(hinted) {
+	// A slow broker's grudge against the hinted one is probably its own fault. It keeps a band only for a truce.
+	evicted := t.s.cfg.LeftOut != nil && t.s.cfg.LeftOut() && time.Since(t.began) >= maxTruce
+	leaving := evicted || t.s.draining.Load()
+	if hinted == self || t.b.takeover.keepsFrom(hinted) && !evicted || t.stalls(hinted) && !leaving {
 		t.handover = handover{}
 		return
 	}
@@ -63,7 +66,7 @@ func (t *tenure) considerHandover() {
 		t.hintedSince = time.Now()
 	}
 	tooSoon := time.Since(t.hintedSince) < handoverAfter || time.Since(t.began) < minTenure
-	if (tooSoon || t.staysToTidy()) && !t.s.draining.Load() {
+	if (tooSoon || t.staysToTidy()) && !leaving {
 		return
 	}
 	if t.resigning.IsZero() {

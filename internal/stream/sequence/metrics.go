@@ -33,7 +33,7 @@ func newMetrics(s *Sequencer) *metrics {
 	m := &metrics{
 		claims:     counter("sequencer_claims", "Claims issued: one for each band of each segment, and one more after a cut."),
 		lateClaims: counter("sequencer_late_claims", "Claims that missed their segments, and that the sequencer stored itself."),
-		handovers:  counter("sequencer_handovers", "Bands handed to the broker that routing prefers."),
+		handovers:  counter("sequencer_handovers", "Bands handed to the broker that routing prefers, or to another while this one stalls."),
 		stalls:     counter("sequencer_stalls", "Times that a writer was told that this sequencer gets nothing committed."),
 		terms: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_sequencer_terms_total", Help: "Terms opened, by reason. All but takeover are cuts.",

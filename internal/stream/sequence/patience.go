@@ -66,9 +66,13 @@ type writerRecord struct {
 // patience is how long this writer can be expected to wait for another. It follows the writer's
 // own uploads, so a loaded cluster gets more patient, and a sick writer earns nothing by being slow.
 func (w *writerRecord) patience() time.Duration {
+	return min(max(patientUploads*w.usualUpload(), minPatience), maxPatience)
+}
+
+func (w *writerRecord) usualUpload() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return min(max(patientUploads*time.Duration(w.upload), minPatience), maxPatience)
+	return time.Duration(w.upload)
 }
 
 // uploaded takes in the time of one upload. slow says that it, or one still under way, would have caused a cut.

@@ -20,7 +20,7 @@ package sequence
 // A writer PUTs each segment once, and never a claim alone. Whenever a claim is not in the
 // writer's segment, the sequencer stores it. So a cut asks nothing of writers: the sequencer
 // opens a term, claims their offers again, and sends each a new Claim, which replaces the last.
-// The writer that caused the cut is Deferred, and is claimed only once it has stored.
+// The writer that caused the cut is Deferred, and is claimed only once it has stored. So is one that is starved.
 //
 // # Finding the sequencer
 //
@@ -165,6 +165,7 @@ type Offer struct {
 	Band    lane.Band
 	Segment string // the name of copy 0
 	Broker  int32  // the writer's
+	Loss    Loss   // that broker's, as of this sending
 	// Era is one that the writer knew before it began the PUT. It is the same each time that the offer is sent.
 	Era    cluster.Era
 	Blocks []Block // in the order of their lanes, one for each at most
@@ -212,6 +213,20 @@ type Take struct {
 type Taken struct {
 	ID  uint64
 	Tip Tip // zero while a term is being opened
+}
+
+// Landed tells a band's other writers that some blocks are stored, so that they can read them during the commit.
+// It is a hint: the blocks may never be committed.
+type Landed struct {
+	Object string // the copy that is stored
+	Blocks []LandedBlock
+}
+
+// A LandedBlock is where one lane's block lies, and its size once decoded.
+type LandedBlock struct {
+	Lane           lane.ID
+	Offset, Length int64
+	Bytes          int
 }
 
 // A Claim is an offer's place in a term. An offer has at most one in each term, which may be sent twice.
@@ -309,3 +324,4 @@ func (*Stalled) reply()  {}
 func (*Claim) reply()    {}
 func (*Deferred) reply() {}
 func (*Result) reply()   {}
+func (*Landed) reply()   {}

@@ -55,9 +55,13 @@ type broker struct {
 	store   *objstore.Faulty
 	cluster *cluster.Cluster
 	topics  *topic.Registry
+	reader  *read.Reader
 	metrics *prometheus.Registry
 	stop    func()
 	quiet   func() // ends its steady producer, if it has one
+
+	lostPercent atomic.Int32
+	leftOut     atomic.Bool
 }
 
 var defaults sequence.Config
@@ -72,15 +76,18 @@ func (r *rig) start(id int32, sequencing sequence.Config) *broker {
 	b.cluster = must(cluster.Join(ctx, b.catalog, b.store))
 	b.topics = must(topic.Open(ctx, b.catalog, b.cluster, log))
 	reader := read.New(read.Config{Catalog: b.catalog, Store: b.store, Topics: b.topics, Logger: log})
+	b.reader = reader
 	hint := func(lane.Band) int32 {
 		if hinted := r.hint.Load(); hinted != 0 {
 			return hinted
 		}
 		return id
 	}
+	sequencing.LeftOut = b.leftOut.Load
 	b.Node = r.network.Add(ingest.Config{
 		Broker: id, Catalog: b.catalog, Store: b.store, Cluster: b.cluster, Topics: b.topics, Tail: reader, Stream: reader,
 		Hint: hint, Now: time.Now, Logger: log, Registerer: b.metrics, Codec: segment.MinLZ,
+		Lost: func() float64 { return float64(b.lostPercent.Load()) / 100 },
 	}, sequencing)
 
 	// The topics are not followed, so a broker learns only what it must.

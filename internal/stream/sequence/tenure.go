@@ -47,6 +47,8 @@ type tenure struct {
 	patientUntil time.Time
 	slowCuts     []time.Time // the recent ones
 	awaitingEra  bool
+	// stallingSince is zero unless this broker stalls beside one of its writers.
+	stallingSince time.Time
 
 	loader
 	sender
@@ -140,7 +142,7 @@ func (t *tenure) advance() {
 		return
 	}
 	steps := [...]func(*tenure){
-		(*tenure).considerHandover, (*tenure).dismissStale, (*tenure).cutIfHeldUp, (*tenure).claimWaiting,
+		(*tenure).handOverIfStalling, (*tenure).considerHandover, (*tenure).dismissStale, (*tenure).cutIfHeldUp, (*tenure).claimWaiting,
 		(*tenure).storeLateClaims, (*tenure).startOverIfRevoked, (*tenure).sendReady, (*tenure).reportStalls,
 		(*tenure).watchSpills, (*tenure).maintain, (*tenure).reviewLanes, (*tenure).shedLanes,
 	}

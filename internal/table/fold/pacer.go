@@ -32,7 +32,10 @@ const (
 //
 // A table that is too much work to share a round leaves it, and gets a pacer of its own: see aside.go.
 type pacer struct {
-	origin time.Time // of the band's clock
+	origin time.Time  // of the band's clock
+	leader index.Band // whose turns it shares
+
+	thrifty bool // see Config
 
 	intervals   map[topic.ID]interval // of the tables that were caught up when they were last folded
 	measuredAt  time.Duration         // when tails were last measured, by the clock
@@ -46,13 +49,32 @@ type pacer struct {
 
 // newPacer shifts each band's clock, so that bands take turns and do not all want
 // memory, cores and the store at the same moment. began is the same for all bands.
-func newPacer(id index.Band, began time.Time) *pacer {
+func newPacer(id index.Band, began time.Time, thrifty bool) *pacer {
+	return &pacer{origin: began.Add(-shiftOf(id)), leader: id, thrifty: thrifty, intervals: map[topic.ID]interval{}}
+}
+
+func shiftOf(id index.Band) time.Duration {
 	_, phase := math.Modf(float64(id) * math.Phi)
-	shift := time.Duration(phase*float64(Period)) + time.Duration(id)*Period
-	return &pacer{origin: began.Add(-shift), intervals: map[topic.ID]interval{}}
+	return time.Duration(phase*float64(Period)) + time.Duration(id)*Period
+}
+
+// follow gives the band the turns of another. Its clock only ever jumps ahead, so no table misses one.
+func (p *pacer) follow(leader index.Band) {
+	const cycle = 12 * Period // a multiple of every default interval
+	ahead := ((shiftOf(leader)-shiftOf(p.leader))%cycle + cycle) % cycle
+	p.origin = p.origin.Add(-ahead)
+	p.leader = leader
 }
 
 func (p *pacer) clock() time.Duration { return time.Since(p.origin) }
+
+// roundLength is how long a round may take without being behind. Thrifty ones have twice the events.
+func (p *pacer) roundLength() time.Duration {
+	if p.thrifty {
+		return Period * 3 / 2
+	}
+	return Period
+}
 
 // untilNextRound takes the clock at which the last one began.
 func (p *pacer) untilNextRound(began time.Duration) time.Duration {
@@ -67,7 +89,7 @@ func (p *pacer) isDue(t *topic.Topic, topics int, now time.Duration) bool {
 
 // caughtUp lets a table rest until its next interval.
 func (p *pacer) caughtUp(t *table) {
-	p.intervals[t.ID] = interval{servedAt: t.dueAt, fill: fillTime(t.sources)}
+	p.intervals[t.ID] = interval{servedAt: t.dueAt, fill: fillTime(t.sources), thrifty: p.thrifty}
 }
 
 // restsLong reports whether a table is resting, and may do so for longer than the default lag.
@@ -110,17 +132,20 @@ func (p *pacer) endRound(batches int, took time.Duration) {
 
 // cut divides a round's work into batches of up to whole bytes. The small batches of a costly table or
 // a starved compactor could be thousands, so such a round takes only as many as may wait for a commit.
-func (p *pacer) cut(jobs []*Job, whole int, costly bool) (batches []batch, more bool) {
+func (p *pacer) cut(jobs []*Job, whole int, costly, warm bool) (batches []batch, more bool) {
 	most := p.sizer.bytes(whole)
 	switch {
 	case costly:
 		batches = cut(jobs, costlyBatchBytes)
 	case most < whole:
 		batches = cut(jobs, most+1)
-	case p.rounds == 1:
-		return cutRising(jobs, whole/firstBatchShare+1, whole), false
 	default:
-		return cut(jobs, whole), false
+		batches = cut(jobs, whole)
+		// Rising batches come one after another, and the table of a band that has just moved is waiting.
+		if p.rounds == 1 && (!warm || len(batches) > firstBatches) {
+			batches = cutRising(jobs, whole/firstBatchShare+1, whole)
+		}
+		return batches, false
 	}
 	return batches[:min(len(batches), maxPending)], len(batches) > maxPending
 }

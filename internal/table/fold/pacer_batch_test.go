@@ -38,7 +38,7 @@ func TestAStarvedBandTakesSmallStepsUntilItHasCoresAgain(t *testing.T) {
 			Catalog: cat, Store: store, Cluster: member, Topics: topics, Logger: log,
 			MemoryBytes: 8 * wholeBlocks * blockBytes, Proposed: func(topic.ID) {},
 		})
-		b := folder.newBand(0, nil, new(Progress))
+		b := folder.newBand(0, new(Progress))
 		b.pacer.beginRound()
 		round := func() (blocks int64, more bool) {
 			job := jobOf(entries, 0, 2)

@@ -35,7 +35,7 @@ func TestSlowLayoutsTakeTurnsAndHoldUpNoOtherTable(t *testing.T) {
 		}
 		topics = append(topics, g.topic)
 		folder := New(Config{Catalog: n.Catalog, Store: g.store, Cluster: n.Cluster, Topics: n.Topics, Schemas: slowSchemas{}, Logger: n.Logger})
-		b := folder.newBand(0, nil, new(Progress))
+		b := folder.newBand(0, new(Progress))
 
 		rounds := map[topic.ID]int{}
 		for range 6 {

@@ -109,10 +109,10 @@ func (b *band) due() (tables []*table) {
 }
 
 // awake leaves out the tables that are known to have everything. It makes an idle
-// band cost one small read, and an idle table in a busy band nothing more.
+// band cost one small read, and an idle table in a busy band nothing more. A band with no idle table saves that read.
 func (b *band) awake(ctx context.Context, tables []*table) ([]*table, error) {
-	if len(tables) == 0 {
-		return nil, nil
+	if len(tables) == 0 || b.allBusy {
+		return tables, nil
 	}
 	newest, err := lane.Log{Catalog: b.Catalog}.ReadNewest(ctx, b.id)
 	if damaged(err) {

@@ -124,7 +124,7 @@ func (s *uploadScene) storeBlock(id lane.ID, eventBytes int) Source {
 // fold starts a round in some bands, and returns once each waits for the store or for memory.
 func (s *uploadScene) fold(ctx context.Context, bands int, want error) {
 	for range bands {
-		b := s.folder.newBand(0, nil, new(Progress))
+		b := s.folder.newBand(0, new(Progress))
 		b.pacer.beginRound() // so that its batches are whole
 		job := s.job
 		s.bands.Go(func() {

@@ -1,10 +1,12 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/maphash"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +23,8 @@ const (
 	// A part goes to the broker with the least load: the parts that it has from this
 	// one, plus these. So writers get parts only when the spares have plenty.
 	otherZoneLoad = 2
+	besideLoad    = 6
+	noisyLoad     = 7
 	writerLoad    = 8
 	restingLoad   = 32
 	// restTime is how long a broker that failed, or was too slow, comes last.
@@ -42,8 +46,14 @@ type Helper struct {
 	// Address is for Config.Call. It is empty for this broker.
 	Address string
 	// Writes is set if it takes producers' events, which come first.
-	Writes    bool
-	OtherZone bool
+	Writes bool
+	// BesideAWriter is set if another broker on its machine does.
+	BesideAWriter bool
+	OtherZone     bool
+	// Noisy is set if it stalls, or its machine does.
+	Noisy bool
+	// Machine is the same for brokers that share processors. It may be empty.
+	Machine string
 }
 
 // A roster remembers how other brokers have been doing. It is only a hint.
@@ -72,24 +82,30 @@ func (r *roster) patience(p *part) time.Duration {
 	return max(usual, min(lately, maxSlowness*basePatience))
 }
 
-// take picks the best of helpers for a part, leaving out those that have had it.
+// take picks the best of helpers for a part, leaving out those that have had it, and those with a load over maxLoad.
 // It returns false if none is left. Otherwise the caller must call release.
-func (r *roster) take(helpers []Helper, p *part, tried []string) (best string, ok bool) {
+func (r *roster) take(helpers []Helper, p *part, tried []string, maxLoad int) (best string, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(r.resting, func(_ string, until time.Time) bool { return now.After(until) })
-	var leastLoad int
+	onMachine := map[string]int{}
+	for _, h := range helpers {
+		if h.Machine != "" {
+			onMachine[h.Machine] += r.running[h.Address]
+		}
+	}
+	var leastLoad, leastCrowd int
 	var bestRank uint64
 	for _, h := range helpers {
-		load := r.load(h)
-		if slices.Contains(tried, h.Address) || ok && load > leastLoad {
+		load, crowd := r.load(h), onMachine[h.Machine]
+		if slices.Contains(tried, h.Address) || load > maxLoad {
 			continue
 		}
 		// Among equals a table keeps to one broker, which has a writer for its layout.
 		rank := maphash.Comparable(r.seed, [2]any{p.Topic, h.Address})
-		if !ok || load < leastLoad || rank > bestRank {
-			best, leastLoad, bestRank, ok = h.Address, load, rank, true
+		if !ok || cmp.Or(cmp.Compare(load, leastLoad), cmp.Compare(crowd, leastCrowd), cmp.Compare(bestRank, rank)) < 0 {
+			best, leastLoad, leastCrowd, bestRank, ok = h.Address, load, crowd, rank, true
 		}
 	}
 	if ok {
@@ -105,6 +121,11 @@ func (r *roster) load(h Helper) int {
 	}
 	if h.Writes {
 		load += writerLoad
+	} else if h.BesideAWriter {
+		load += besideLoad
+	}
+	if h.Noisy {
+		load += noisyLoad
 	}
 	if _, rests := r.resting[h.Address]; rests {
 		load += restingLoad
@@ -143,10 +164,10 @@ func (p *part) patience() time.Duration {
 	return basePatience + time.Duration(min(p.bytes, maxPartBytes)>>20)*patiencePerMiB + time.Duration(p.entries)*patiencePerEntry
 }
 
-// delegate has a part folded by some broker. If that fails or is slow it asks the
-// next, and takes the first result. Only this broker's own error is returned: another's
+// delegate has a part folded by some broker. If that fails, is slow, or has not answered when straggling is closed,
+// it asks the next, and takes the first result. Only this broker's own error is returned: another's
 // may mean no more than that it is dead, cut off or of another release.
-func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
+func (l *Loader) delegate(ctx context.Context, p *part, straggling <-chan struct{}) (*result, error) {
 	type outcome struct {
 		address string
 		*result
@@ -161,7 +182,7 @@ func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
 	var tried []string
 	overdue := time.NewTimer(l.roster.patience(p))
 	defer overdue.Stop()
-	tryNext := func() {
+	tryWithin := func(maxLoad int) {
 		helpers := l.helpers()
 		if len(tried) == maxTries-1 && !slices.Contains(tried, "") {
 			helpers = []Helper{{}}
@@ -169,7 +190,7 @@ func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
 		if len(tried) == maxTries {
 			return
 		}
-		address, ok := l.roster.take(helpers, p, tried)
+		address, ok := l.roster.take(helpers, p, tried, maxLoad)
 		if !ok {
 			return
 		}
@@ -185,6 +206,7 @@ func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
 			outcomes <- outcome{address, r, err}
 		})
 	}
+	tryNext := func() { tryWithin(math.MaxInt) }
 
 	for tryNext(); ; {
 		select {
@@ -193,6 +215,12 @@ func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
 		case <-overdue.C:
 			l.parts.WithLabelValues("overdue").Inc()
 			tryNext()
+		case <-straggling:
+			straggling = nil
+			if len(tried) == 1 {
+				l.parts.WithLabelValues("straggling").Inc()
+				tryWithin(otherZoneLoad) // a spare with next to nothing to do
+			}
 		case o := <-outcomes:
 			switch {
 			case o.err == nil:

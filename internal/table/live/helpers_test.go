@@ -407,3 +407,48 @@ func TestLoadThatRanOutOfTimeIsContinuedByTheNext(t *testing.T) {
 		b.expect(x, 4)
 	})
 }
+
+func TestAPartThatStragglesGoesToAnIdleSpareOnly(t *testing.T) {
+	const usual = 200 * time.Millisecond
+	for name, c := range map[string]struct {
+		othersWrite bool
+		within      time.Duration
+		extraCalls  int32
+	}{
+		"beside spares":  {within: 3 * usual, extraCalls: 1},
+		"beside writers": {othersWrite: true, within: 5 * usual},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const parts = 8
+				b := newBroker(t)
+				helpers := b.addHelpers(2 * parts)
+				x := b.Create("x", 1)
+				for range parts {
+					b.Produce(x)
+				}
+				var calls atomic.Int32
+				for _, h := range helpers {
+					h.Writes = c.othersWrite
+					h.around = func(ctx context.Context, help func() ([]byte, error)) ([]byte, error) {
+						takes := usual
+						if calls.Add(1) == 1 {
+							takes = 4 * usual
+						}
+						select {
+						case <-time.After(takes):
+							return help()
+						case <-ctx.Done():
+							return nil, ctx.Err()
+						}
+					}
+				}
+				began := time.Now()
+				b.expect(x, parts)
+				if took := time.Since(began); took > c.within || calls.Load() > parts+c.extraCalls {
+					t.Errorf("the load took %v, and %d calls for %d parts", took, calls.Load(), parts)
+				}
+			})
+		})
+	}
+}

@@ -67,6 +67,11 @@ func (c *Checker) Put(ctx context.Context, name string, data []byte, info tablef
 	if err := c.store.Put(ctx, name, data); err != nil {
 		return err
 	}
+	return c.Check(ctx, name, data, info)
+}
+
+// Check is the second half of Put, for a caller that has uploaded the file itself.
+func (c *Checker) Check(ctx context.Context, name string, data []byte, info tablefile.Info) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParts)
 	for at := 0; at < len(data); at += partBytes {

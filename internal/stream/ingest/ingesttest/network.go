@@ -44,6 +44,7 @@ func (n *Network) Add(writing ingest.Config, sequencing sequence.Config) *Node {
 	sequencing.Topics = writing.Topics
 	sequencing.Now = writing.Now
 	sequencing.Hint = writing.Hint
+	sequencing.Lost = writing.Lost
 	sequencing.Committed = writing.Tail.Committed
 	sequencing.PutClaims = ingest.Bucket{Cluster: writing.Cluster, Store: writing.Store}.PutClaims
 	sequencing.Logger = writing.Logger

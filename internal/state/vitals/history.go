@@ -1,0 +1,176 @@
+package vitals
+
+// How the readings of each look become Vitals.
+
+import (
+	"math"
+	"math/bits"
+	"time"
+)
+
+const (
+	// stallsMet is how many times a request can meet a stall: in the socket, and as its PUT and its commit are answered.
+	stallsMet = 3
+
+	// longestCall is the most that a call to the store counts for. In an outage all then look alike.
+	longestCall = 2 * time.Second
+	// So many calls may hang for the sake of their objects, on a good way to the store.
+	hungUploads, hungDownloads = 1, 3
+
+	// A seat is working while workingLooks of the last workingSpan have had segments.
+	workingLooks = 2
+	workingSpan  = 3 * time.Second
+
+	recentLoadTime, usualLoadTime = 500 * time.Millisecond, 20 * time.Second
+	// A seat that has fallen sick is short of something too, but keeps less than keptLoad of its usual load.
+	keptLoad = 0.6
+	// fullBusy is the share of its processors from which a broker's own work explains its delays.
+	fullBusy = 0.7
+
+	// quietNoise is the most delay of grade 0. Each percent of stolen CPU counts as stolenNoise.
+	quietNoise  = 15 * time.Millisecond
+	stolenNoise = 2 * time.Millisecond
+	// noiseHold is how long a grade lasts. It bounds a spare's reports.
+	noiseHold = 15 * time.Second
+	// processorsEvery is how often the operating system is asked, and stolenTime what stolen CPU is averaged over.
+	processorsEvery = 2 * time.Second
+	stolenTime      = 6 * time.Second
+)
+
+// A history is what Run remembers.
+type history struct {
+	*Meter
+	from Sources
+
+	signals      map[Signal]series
+	clients      map[string]series
+	traffic      series // the looks that had segments
+	lost         float64
+	catalogStuck series
+
+	recentLoad, usualLoad float64 // bytes a second
+	busy, stolen          float64
+	processorsAt          time.Time
+
+	noise   int
+	noiseAt time.Time // when it last was that noisy
+}
+
+func (h *history) hasTraffic(now time.Time) bool {
+	return len(h.traffic.within(now, workingSpan)) >= workingLooks
+}
+
+// look takes a reading of each signal, and sums them up.
+func (h *history) look(now time.Time, s stalls) *snapshot {
+	h.readSignals(now, s)
+	h.readLoad(now, s.span)
+	h.gradeNoise(now)
+	h.lost = smooth(h.lost, float64(s.late)/float64(s.span), s.span, time.Second/2)
+
+	v := Vitals{Working: h.seated.Load() && h.hasTraffic(now), Witness: h.witnessing.Load(), Noise: h.noise, Delays: map[Signal]Delay{}}
+	for signal, readings := range h.signals {
+		if delay, known := readings.delay(now, ruleOf(signal)); known {
+			v.Delays[signal] = delay
+		}
+	}
+	// A call that hangs is no lasting delay, since the report would arrive only after the outage. It does tell of one.
+	if stuck := h.catalogStuck.within(now, catalogRule.peakSpan).highest(1); stuck >= lookEvery/2 {
+		delay := v.Delays[Catalog]
+		delay.PeakMs = max(delay.PeakMs, int(stuck.Milliseconds()))
+		v.Delays[Catalog] = delay
+	}
+	if v.Working {
+		usedUp := h.busy >= fullBusy || h.from.Strained != nil && h.from.Strained()
+		v.LoadKB = int(h.recentLoad / 1000)
+		v.Full = usedUp && h.recentLoad >= keptLoad*h.usualLoad
+		v.Limited = h.from.Limited != nil && h.from.Limited()
+		v.Clients = h.readClients(now)
+	}
+	return &snapshot{Vitals: v, lost: h.lost, busy: h.busy}
+}
+
+func (h *history) add(signal Signal, now time.Time, delay time.Duration) {
+	h.signals[signal] = h.signals[signal].with(now, delay)
+}
+
+func (h *history) readSignals(now time.Time, s stalls) {
+	h.add(Stalls, now, stallsMet*s.wait)
+	work := h.work.lap(now)
+	h.add(CPU, now, stallsMet*s.wait+max(work.median, work.stuck))
+
+	uploaded := h.readStore(Upload, now, h.uploads.lap(now), hungUploads)
+	downloaded := h.readStore(Download, now, h.downloads.lap(now), hungDownloads)
+	if uploaded || downloaded {
+		h.traffic = h.traffic.with(now, 0)
+	}
+	calls := h.catalog.lap(now)
+	h.catalogStuck = h.catalogStuck.with(now, calls.stuck)
+	if calls.ended > 0 {
+		h.add(Catalog, now, calls.median)
+	}
+	if pings := h.trips.lap(now); pings.ended > 0 {
+		h.add(Network, now, pings.median)
+	}
+}
+
+// readStore goes by the fastest call, since a bad way slows them all. Others may be what an outage has left.
+func (h *history) readStore(signal Signal, now time.Time, calls lap, mayHang int) (read bool) {
+	switch {
+	case calls.ended > 0:
+		h.add(signal, now, min(calls.fastest, longestCall))
+	case calls.waiting > mayHang && calls.stuck >= lookEvery:
+		h.add(signal, now, min(calls.stuck, longestCall))
+	default:
+		return false
+	}
+	return true
+}
+
+func (h *history) readLoad(now time.Time, span time.Duration) {
+	rate := float64(h.written.Swap(0)) / span.Seconds()
+	h.recentLoad = smooth(h.recentLoad, rate, span, recentLoadTime)
+	h.usualLoad = smooth(h.usualLoad, rate, span, usualLoadTime)
+	if h.from.Processors == nil || now.Sub(h.processorsAt) < processorsEvery {
+		return
+	}
+	busy, stolen := h.from.Processors()
+	h.busy = busy
+	h.stolen = smooth(h.stolen, stolen, now.Sub(h.processorsAt), stolenTime)
+	h.processorsAt = now
+}
+
+func (h *history) readClients(now time.Time) map[string]Delay {
+	if h.from.Clients == nil {
+		return nil
+	}
+	for host, trip := range h.from.Clients() {
+		h.clients[host] = h.clients[host].with(now, trip)
+	}
+	delays := map[string]Delay{}
+	for host, readings := range h.clients {
+		delay, known := readings.delay(now, callRule)
+		if !known {
+			delete(h.clients, host)
+			continue
+		}
+		delays[host] = delay
+	}
+	return delays
+}
+
+// gradeNoise rises at the second stall, which is before a seat on the same machine is found slow.
+func (h *history) gradeNoise(now time.Time) {
+	readings := h.signals[Stalls]
+	late := max(readings.last(stallRule.fewest).highest(2), readings.mean())
+	noise := late + time.Duration(100*h.stolen*float64(stolenNoise))
+	grade := bits.Len64(uint64(noise / quietNoise))
+	if grade >= h.noise || now.Sub(h.noiseAt) >= noiseHold {
+		h.noise = grade
+		h.noiseAt = now
+	}
+}
+
+// smooth returns a moving average over about memory, after a span with another value.
+func smooth(average, value float64, span, memory time.Duration) float64 {
+	return value + (average-value)*math.Exp(-span.Seconds()/memory.Seconds())
+}

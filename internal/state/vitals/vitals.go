@@ -1,0 +1,116 @@
+// Package vitals is the evidence on which a seat leaves a slow machine.
+//
+// Each broker's Meter times the work that it does anyway, and sums that up as Vitals, which package
+// route carries in its reports. Judge is a pure function of all reports. A wrong finding costs time, never an answer.
+//
+// Three rules keep the findings right:
+//
+//   - A broker times only what is in its own hands: its processors, and its own ways to the store,
+//     the catalog and its clients. Waits for a mate's claim or commit are left out, so a victim is not blamed.
+//   - A seat is compared with seats that have about as much work. Busy brokers look sick beside idle ones.
+//   - Its lasting delay is compared with their worst of the last seconds. What slows everybody shows
+//     sooner in the second figure, and stays longer, so nobody stands out as it begins or ends.
+//
+// See journal/vitals.md.
+package vitals
+
+import (
+	"fmt"
+	"time"
+)
+
+// Vitals are what one broker has measured of itself. See docs/formats/routes.md.
+type Vitals struct {
+	// Working says that it is a seat with traffic, and so will report again within a second.
+	Working bool `json:"working,omitempty"`
+	// Witness says that it has just measured itself because a judge asked, though it may have no work.
+	Witness bool `json:"witness,omitempty"`
+	// LoadKB is the kilobytes a second that it writes.
+	LoadKB int `json:"load_kb,omitempty"`
+	// Full says that its processors or its link are used up, while it gets as much done as ever.
+	Full bool `json:"full,omitempty"`
+	// Limited says that it holds its producers back.
+	Limited bool `json:"limited,omitempty"`
+	// Noise grades its late timers and stolen CPU. 0 is quiet, and each grade is twice the one before.
+	Noise int `json:"noise,omitempty"`
+
+	// Delays has those that it has lately been able to measure.
+	Delays map[Signal]Delay `json:"delays,omitempty"`
+	// Clients has the round trips to a few of its clients, by host.
+	Clients map[string]Delay `json:"clients,omitempty"`
+}
+
+// A Signal is one kind of delay.
+type Signal string
+
+const (
+	// CPU is a request's time in the broker's own hands: its Stalls, and the work of encoding.
+	CPU Signal = "cpu"
+	// Stalls is the part of CPU in which the process did not run. Unlike the rest, it needs no traffic.
+	Stalls Signal = "pauses"
+	// Upload and Download are the times of segments' PUTs and GETs.
+	Upload   Signal = "store"
+	Download Signal = "store_reads"
+	Catalog  Signal = "catalog"
+	// Network is the round trip to its sequencer.
+	Network Signal = "network"
+	// Clients is a round trip of Vitals.Clients.
+	Clients Signal = "clients"
+	// Silent is the age of a working seat's last report.
+	Silent Signal = "silent"
+)
+
+// A Delay is one signal's, in two forms.
+type Delay struct {
+	// LastingMs is what it has kept reaching for the last second or two. One pause does not move it.
+	LastingMs int `json:"lasting_ms,omitempty"`
+	// PeakMs is nearly the worst of several seconds.
+	PeakMs int `json:"peak_ms,omitempty"`
+}
+
+// A Report is what the judge knows of one running broker.
+type Report struct {
+	ID      int32
+	Machine string
+	Seat    bool
+	// Sequencer is that of a seat's cell.
+	Sequencer int32
+	// Avoided says that it has lost a seat for being slow.
+	Avoided bool
+	// Age is how long ago the Vitals came, by the judge's clock.
+	Age    time.Duration
+	Vitals Vitals
+}
+
+// Findings are what all reports together show.
+type Findings struct {
+	// Slow has the seats that should be replaced, the worst first.
+	Slow []Finding
+	// Backlog says that most seats are behind, so that a move would only add to their work.
+	Backlog bool
+	// NeedsWitness says that a seat may be slow, and no other has the work to be compared with.
+	// The judging broker should then call Meter.Witness.
+	NeedsWitness bool
+	// Spares are all brokers without a seat, the best first.
+	Spares []Spare
+}
+
+// A Finding says why a seat is slow.
+type Finding struct {
+	ID      int32  `json:"id"`
+	Signal  Signal `json:"signal"`
+	DelayMs int    `json:"delay_ms"`
+	PeersMs int    `json:"peers_ms"`
+}
+
+// Reason is for operators.
+func (f Finding) Reason() string {
+	return fmt.Sprintf("%s: %d ms, against %d ms for its peers", f.Signal, f.DelayMs, f.PeersMs)
+}
+
+// A Spare is a broker that could take a seat.
+type Spare struct {
+	ID int32
+	// Noisy says that it is so much less quiet than others that it would be slow too.
+	Noisy bool
+}

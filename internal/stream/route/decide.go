@@ -1,0 +1,129 @@
+package route
+
+// All that is ever decided about cells, as one pure function. See journal/cells.md.
+//
+// A move costs its events in flight a second acknowledgement, and gives work to a broker with no
+// connections or caches. In a cluster that is late already, that work keeps it late. So every
+// move has a cause in the cell that it changes, and a bound, and a backlog of all causes none.
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/vitals"
+)
+
+const (
+	// When many seats are away at once, a zone or the whole cluster is probably restarting, and the first
+	// brokers to be back would keep all seats. So the spares that stand in for them are stored only
+	// once no broker has come or gone for settleTime, or after longestUnsettled.
+	manyAbsent       = 0.1
+	settleTime       = 10 * time.Second
+	longestUnsettled = time.Minute
+
+	// A backlog is over after a calm as long as itself, within these bounds. So a hiccup holds up no swap for long.
+	shortestCalm, longestCalm = 3 * time.Second, 15 * time.Second
+	// relapseTime is how soon after its end a backlog must return to count as the same.
+	relapseTime = 30 * time.Second
+
+	// rankRest is the least time between two changes of the spares' stored order.
+	rankRest = 10 * time.Second
+)
+
+// The kinds of move, as the log and the metrics name them.
+const (
+	moveReplace = "replace" // a spare took the seat of a broker that has gone
+	moveSwap    = "swap"    // a slow broker lost its seat
+	moveSplit   = "split"
+	moveEven    = "even" // all cut points moved at once
+	moveShift   = "shift"
+	moveMerge   = "merge"
+)
+
+// An observation is all that a decision is made from.
+type observation struct {
+	now    time.Time
+	stored seating
+	fitted *draft // stored, fitted to the brokers and topics
+	// running counts the brokers, with those that are left out, and unchanged says for how long none has come or gone.
+	running   int
+	unchanged time.Duration
+	findings  vitals.Findings
+	history   *history
+}
+
+// decide returns the seating that should be stored, which is usually the one that is, and its moves.
+func decide(o observation) (_ seating, moves []string) {
+	if o.fitted.replaced > 0 && !o.settled() {
+		next := o.stored.clone()
+		next.Backlog = o.backlog()
+		return next, nil
+	}
+	d := o.fitted.clone()
+	d.Backlog = o.backlog()
+	moves = slices.Repeat([]string{moveReplace}, d.replaced)
+	d.takeBack(o)
+
+	// Seats are given by the latest ranking, which is otherwise stored only now and then.
+	moved := d.clone()
+	moved.rank(o)
+	for _, rule := range []func(observation) []string{moved.swapSlow, moved.evenOutFirst, moved.relieve, moved.reshapeIdle, moved.adjust} {
+		if made := rule(o); len(made) > 0 {
+			return moved.seating, append(moves, made...)
+		}
+	}
+	d.Measured = moved.Measured
+	// On one machine the order tells nothing.
+	severalMachines := slices.ContainsFunc(d.brokers, func(b Broker) bool { return b.machine() != d.brokers[0].machine() })
+	if !d.Ranked.within(rankRest, o.now) && !d.Backlog.lasts() && (severalMachines || len(d.Noisy) > 0) {
+		d.rank(o)
+	}
+	return d.seating, moves
+}
+
+// backlog returns what should be stored of it. Only present evidence begins one, and only a
+// calm since its stored beginning ends it. So two deciders that differ do not take turns.
+func (o observation) backlog() backlog {
+	b, seen := o.stored.Backlog, o.history.backlogSeen
+	switch {
+	case b.lasts():
+		calm := min(max(seen.Sub(time.UnixMilli(int64(b.Began))), shortestCalm), longestCalm)
+		if o.now.Sub(seen) >= calm && !b.Began.within(calm, o.now) {
+			b.Ended = momentOf(o.now)
+		}
+	case !o.findings.Backlog:
+	case b.Ended.within(relapseTime, o.now):
+		b.Ended = 0
+	default:
+		b = backlog{Began: momentOf(o.now)}
+	}
+	return b
+}
+
+// settled reports whether the spares that stand in for absent seats should keep them.
+func (o observation) settled() bool {
+	seats, _ := o.fitted.countSeats()
+	if float64(o.fitted.absent) <= math.Max(1, manyAbsent*float64(seats)) {
+		return o.unchanged > exodusGap // or all leases may be about to end
+	}
+	return o.unchanged >= settleTime || o.now.Sub(o.history.replacing) >= longestUnsettled
+}
+
+// rank takes in how quiet the spares are.
+func (d *draft) rank(o observation) {
+	var quiet, noisy []int32
+	for _, spare := range o.findings.Spares {
+		if spare.Noisy {
+			noisy = append(noisy, spare.ID)
+		} else {
+			quiet = append(quiet, spare.ID)
+		}
+	}
+	slices.Sort(noisy)
+	if !slices.Equal(quiet, d.Quiet) || !slices.Equal(noisy, d.Noisy) {
+		d.Quiet = quiet
+		d.Noisy = noisy
+		d.Ranked = momentOf(o.now)
+	}
+}

@@ -1,0 +1,304 @@
+package route
+
+// Moving cut points, because of load. Each rule changes nothing unless it returns a move.
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// Loads are a seat's, in multiples of what it should take.
+const (
+	// A cell is split above splitAbove, and two are merged if they have mergeBelow together. So a steady load changes nothing.
+	splitAbove = 1.3
+	mergeBelow = 1.0
+	// Above surgeAbove a seat is late, or soon will be.
+	surgeAbove = 1.6
+	// shiftAbove is the least load for which a cut point is shifted.
+	shiftAbove = 0.5
+	// The cells are first evened out when their mean load reaches measureAbove. With less, even the heaviest has room.
+	measureAbove = 0.3
+	// idleBelow is the load of all cells together below which moving them costs nothing.
+	idleBelow = 0.05
+
+	// leastGain is how much of the heaviest cell's load a move must take off it.
+	leastGain = 0.12
+	// lopsided is how many times its share of the lanes a cell of an idle cluster may have.
+	lopsided = 1.5
+
+	// splitRest lets the clients follow a split, and send what they held back, before its cells are measured again.
+	splitRest = 10 * time.Second
+	// swapEcho is how long the samples show a swap more than they show the demand.
+	swapEcho   = 5 * time.Second
+	evenRest   = time.Minute
+	adjustRest = 10 * time.Minute
+)
+
+// overloads reports whether some events a second are too many for a seat.
+func (d *draft) overloads(events float64) bool { return events > splitAbove*d.seatEvents() }
+
+// evenOutFirst follows the first real traffic at once. Until then cells have equal numbers of lanes, whose loads may differ tenfold.
+func (d *draft) evenOutFirst(o observation) []string {
+	w, loads := o.history.lasting(d, firstSamples)
+	total := weights(loads).of(stretch{0, len(loads)}) / d.seatEvents()
+	if d.Measured || total <= measureAbove*float64(len(d.Cells)) || d.Evened.within(splitRest, o.now) {
+		return nil
+	}
+	for _, slow := range d.Slow {
+		if slow.Since.within(swapEcho, o.now) {
+			return nil
+		}
+	}
+	// Seats that are behind take what they can, and not what is sent. So they are measured again afterwards.
+	d.Measured = !d.Backlog.lasts()
+	if d.Backlog.lasts() && !slices.ContainsFunc(loads, d.overloads) {
+		return nil
+	}
+	count := len(d.Cells)
+	if total > splitAbove*float64(count) && d.Measured {
+		count = min(int(math.Ceil(total)), count+d.roomForCells(), len(d.lanes))
+	}
+	return d.evenOut(w, count, o.now)
+}
+
+// evenOut moves every cut point, if that relieves the heaviest cell.
+func (d *draft) evenOut(w weights, count int, now time.Time) []string {
+	before, after := slices.Max(d.loads(w)), d.heaviestPiece(d.everyLane(), w, count)
+	// It is worth less if it saves splits, whose further seats would stay.
+	savesSplits := d.overloads(before) && !d.overloads(after) && after <= (1-leastGain/2)*before
+	if after > (1-leastGain)*before && !savesSplits {
+		return nil
+	}
+	d.recut(0, len(d.Cells), w, count)
+	d.Evened = momentOf(now)
+	d.rest(0, len(d.Cells), now)
+	return []string{moveEven}
+}
+
+// relieve splits the cells that are overloaded. Without spares for that, it evens all out.
+func (d *draft) relieve(o observation) []string {
+	if !d.Backlog.lasts() {
+		if moves := d.splitOverloaded(o); len(moves) > 0 {
+			return moves
+		}
+		w, loads := o.history.demand(d)
+		if slices.ContainsFunc(loads, d.overloads) && len(d.Cells) >= d.mostCells() && !d.Evened.within(evenRest, o.now) {
+			return d.evenOut(w, len(d.Cells), o.now)
+		}
+		return nil
+	}
+
+	// This backlog is no stall, so the seats may just be too few. But if more have not helped, more will not.
+	b := &d.Backlog
+	sameRound := b.Split.within(splitRest/2, o.now)
+	if !sameRound && o.history.events < (1+leastGain)*float64(b.Events) {
+		return nil
+	}
+	moves := d.splitOverloaded(o)
+	if len(moves) > 0 && !sameRound {
+		b.Split = momentOf(o.now)
+		b.Events = int(o.history.events)
+	}
+	return moves
+}
+
+// splitOverloaded begins with the heaviest cell, since the spares may run out.
+func (d *draft) splitOverloaded(o observation) (moves []string) {
+	for {
+		w, loads := o.history.demand(d)
+		if !slices.ContainsFunc(loads, d.overloads) {
+			return moves
+		}
+		worst, pieces := -1, 0
+		room := d.roomForCells()
+		for i, events := range loads {
+			if d.Cells[i].Split.within(splitRest, o.now) || worst >= 0 && events <= loads[worst] {
+				continue
+			}
+			if n := d.piecesFor(i, events, w, room); n > 1 {
+				worst = i
+				pieces = n
+			}
+		}
+		if worst < 0 {
+			return moves
+		}
+		d.split(worst, w, pieces)
+		d.rest(worst, worst+pieces, o.now)
+		moves = append(moves, moveSplit)
+	}
+}
+
+// piecesFor returns into how many cells one with a lasting load should be split, or 1.
+func (d *draft) piecesFor(cell int, events float64, w weights, room int) int {
+	if !d.overloads(events) {
+		return 1
+	}
+	lanes := d.lanesOf(cell)
+	pieces := min(int(math.Ceil(events/d.seatEvents())), 1+room, lanes.length())
+	// A lane has one seat in a zone, however hot it is, so more pieces may gain nothing.
+	best := 1
+	heaviest := w.of(lanes)
+	for n := 2; n <= pieces; n++ {
+		if most := d.heaviestPiece(lanes, w, n); most <= (1-leastGain)*heaviest {
+			best = n
+			heaviest = most
+		}
+	}
+	return best
+}
+
+// roomForCells returns for how many more cells some zone has quiet spares.
+func (d *draft) roomForCells() (room int) {
+	for zone := range d.byZone {
+		room = max(room, d.quietSpares(zone))
+	}
+	return room
+}
+
+func (d *draft) rest(first, end int, now time.Time) {
+	for i := first; i < end; i++ {
+		d.Cells[i].Split = momentOf(now)
+	}
+}
+
+// reshapeIdle gives a cluster that has had no traffic the shape that it would
+// have had, if its brokers and topics had all been there from the start.
+func (d *draft) reshapeIdle(o observation) []string {
+	if d.Measured || d.Backlog.lasts() || len(d.Cells) == 0 || len(o.history.recent) == 0 {
+		return nil
+	}
+	for _, l := range o.history.recent[max(0, len(o.history.recent)-surgeSamples):] {
+		if d.weigh(l).of(d.everyLane()) >= idleBelow*d.seatEvents() {
+			return nil
+		}
+	}
+	w, count := d.byCount(), max(len(d.Cells), d.cellsWanted())
+	widest, share := slices.Max(d.loads(w)), float64(len(d.lanes))/float64(count)
+	if d.capacity > 0 {
+		share = max(share, d.cellLanes())
+	}
+	if count > len(d.Cells) || widest > lopsided*share && d.heaviestPiece(d.everyLane(), w, count) < widest {
+		d.recut(0, len(d.Cells), w, count)
+		return []string{moveEven}
+	}
+	if moves := d.spreadSeats(); len(moves) > 0 {
+		return moves
+	}
+	return d.spreadSequencers()
+}
+
+// spreadSeats moves seats off machines that have two more than that of the best spare.
+func (d *draft) spreadSeats() (moves []string) {
+	machines := d.machines()
+	for i, c := range d.Cells {
+		for _, b := range d.seatsOf(i) {
+			if machines[b.machine()].seats < 2 {
+				continue
+			}
+			spares := d.sparesIn(b.Zone)
+			if len(spares) > 0 && machines[spares[0].machine()].seats+2 <= machines[b.machine()].seats {
+				c.Seats[b.Zone] = spares[0].ID
+				machines = d.machines()
+				moves = append(moves, moveReplace)
+			}
+		}
+	}
+	return moves
+}
+
+// adjust makes one move now and then, in a calm cluster, by the lanes' peaks.
+func (d *draft) adjust(o observation) (moves []string) {
+	watched := min(o.now.Sub(o.history.began), o.unchanged, o.now.Sub(o.history.backlogSeen))
+	if len(d.Cells) == 0 || watched < adjustRest || d.Adjusted.within(adjustRest, o.now) {
+		return nil
+	}
+	w := d.weigh(o.history.peak)
+	for _, rule := range []func() []string{
+		d.dropLostZones,
+		func() []string { return d.merge(w) },
+		d.reachCellsWanted,
+		func() []string { return d.shift(w) },
+		d.spreadSequencers,
+	} {
+		if moves = rule(); len(moves) > 0 {
+			d.Adjusted = momentOf(o.now)
+			return moves
+		}
+	}
+	return nil
+}
+
+// dropLostZones gives up the seats of zones that have had no broker for long.
+func (d *draft) dropLostZones() []string {
+	if d.zones() == len(d.byZone) {
+		return nil
+	}
+	for _, c := range d.Cells {
+		maps.DeleteFunc(c.Seats, func(zone string, _ int32) bool { return d.byZone[zone] == nil })
+	}
+	d.fillSeats()
+	return []string{moveShift}
+}
+
+// merge joins the lightest two neighbours, if there are more cells than the partitions call for.
+func (d *draft) merge(w weights) []string {
+	if len(d.Cells) <= d.cellsWanted() {
+		return nil
+	}
+	loads := d.loads(w)
+	lightest := 0
+	for i := range len(loads) - 1 {
+		if loads[i]+loads[i+1] < loads[lightest]+loads[lightest+1] {
+			lightest = i
+		}
+	}
+	if loads[lightest]+loads[lightest+1] > mergeBelow*d.seatEvents() {
+		return nil
+	}
+	d.recut(lightest, lightest+2, w, 1)
+	return []string{moveMerge}
+}
+
+// reachCellsWanted halves the widest cell, if brokers have joined a cluster that had too few for its partitions.
+func (d *draft) reachCellsWanted() []string {
+	if len(d.Cells) >= d.cellsWanted() || d.roomForCells() == 0 {
+		return nil
+	}
+	d.split(d.heaviest(d.byCount()), d.byCount(), 2)
+	return []string{moveSplit}
+}
+
+// shift moves the cut point that relieves a busy cell the most.
+func (d *draft) shift(w weights) []string {
+	loads := d.loads(w)
+	best, bestGain := -1, 0.0
+	for i := range len(loads) - 1 {
+		heavier := max(loads[i], loads[i+1])
+		gain := heavier - d.heaviestPiece(stretch{d.lanesOf(i).first, d.lanesOf(i + 1).end}, w, 2)
+		if heavier > shiftAbove*d.seatEvents() && gain > max(bestGain, leastGain*heavier) {
+			best = i
+			bestGain = gain
+		}
+	}
+	if best < 0 {
+		return nil
+	}
+	d.recut(best, best+2, w, 2)
+	return []string{moveShift}
+}
+
+// spreadSequencers has one cell sequenced in another zone, if its own sequences two more than that.
+func (d *draft) spreadSequencers() []string {
+	for i := range d.Cells {
+		c := &d.Cells[i]
+		duty, least := d.sequencedIn(i), d.leastSequencing(i)
+		if _, filled := d.seat(i, least); filled && duty[least] < duty[c.Sequencer] {
+			c.Sequencer = least
+			return []string{moveShift}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package route
+
+// Taking a seat from a slow broker. It moves because it is slow, never because another is better, and nothing moves back.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/vitals"
+)
+
+const (
+	// A cell earns one swap in each swapPeriod, and saves up to cellSwaps. With none saved,
+	// a second machine that turns slow would keep its seat for most of that time.
+	swapPeriod = 30 * time.Second
+	cellSwaps  = 3
+	// The cluster may swap one seat in seatsPerSwap in that time, or cellSwaps if that is more.
+	seatsPerSwap = 4
+	// At most one broker in brokersPerSlow is left out, or one of two.
+	brokersPerSlow = 3
+
+	// A slow broker is left out for shortestOut, and four times as long at each further strike, up to
+	// longestOut. An idle broker shows little of what made it slow, so only another seat can test it.
+	shortestOut, longestOut = 15 * time.Second, 30 * time.Minute
+	mostStrikes             = 5
+	// strikeMemory is how long its strikes are remembered.
+	strikeMemory = time.Hour
+)
+
+// swapSlow leaves out the slow seats' brokers, worst first, as far as the budgets allow. Spares take their seats.
+func (d *draft) swapSlow(o observation) (moves []string) {
+	if d.Backlog.lasts() || len(o.findings.Slow) == 0 {
+		return nil
+	}
+	seated := d.seated()
+	clusterSwaps := max(cellSwaps, len(seated)/seatsPerSwap)
+	paid := map[int]bool{} // the slow seats of one cell move together, as one swap
+	for _, finding := range o.findings.Slow {
+		i, has := seated[finding.ID]
+		if !has || len(d.leftOut()) >= mostSlow(o.running) {
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(d.brokers, finding.ID, compareID)
+		slow := d.brokers[at]
+		cellBudget, cellMay := d.Cells[i].Swaps.spend(swapPeriod, cellSwaps, o.now)
+		clusterBudget, clusterMay := d.Swaps.spend(swapPeriod/time.Duration(clusterSwaps), clusterSwaps, o.now)
+		if !(cellMay || paid[i]) || !clusterMay || !d.isBetterWithout(slow, o) {
+			continue
+		}
+		if !paid[i] {
+			d.Cells[i].Swaps = cellBudget
+			paid[i] = true
+		}
+		d.Swaps = clusterBudget
+		d.passSequencing(i, slow, o.findings.Slow)
+		d.leaveOut(slow, finding, o.now)
+		delete(seated, slow.ID)
+		moves = append(moves, moveSwap)
+	}
+	return moves
+}
+
+// isBetterWithout reports whether the lanes of a slow seat have a better place to go.
+func (d *draft) isBetterWithout(slow Broker, o observation) bool {
+	if len(d.sparesIn(slow.Zone)) > 0 {
+		return d.quietSpares(slow.Zone) > 0
+	}
+	// The zone's other seats would share its lanes, or else its mates take its clients.
+	w, _ := o.history.lasting(d, firstSamples)
+	others, load := len(d.byZone[slow.Zone])-1, w.of(d.everyLane())
+	if others == 0 {
+		others = len(d.brokers) - 1
+		load *= float64(len(d.byZone))
+	}
+	return others > 0 && load/float64(others) <= surgeAbove*d.seatEvents()
+}
+
+// passSequencing has a well mate sequence the cell of a slow sequencer. It is
+// the one with the lowest id, to which that may have handed its bands already.
+func (d *draft) passSequencing(cell int, slow Broker, found []vitals.Finding) {
+	well := slices.DeleteFunc(d.seatsOf(cell), func(b Broker) bool {
+		return slices.ContainsFunc(found, func(f vitals.Finding) bool { return f.ID == b.ID })
+	})
+	if d.Cells[cell].Sequencer == slow.Zone && len(well) > 0 {
+		d.Cells[cell].Sequencer = slices.MinFunc(well, func(a, b Broker) int { return compareID(a, b.ID) }).Zone
+	}
+}
+
+func (d *draft) leaveOut(slow Broker, finding vitals.Finding, now time.Time) {
+	strikes := min(max(d.Slow[slow.ID].Strikes, 0)+1, mostStrikes)
+	d.Slow[slow.ID] = slowBroker{Finding: finding, Machine: slow.machine(), Since: momentOf(now), Strikes: strikes}
+	d.setBrokers(slices.DeleteFunc(slices.Clone(d.brokers), func(b Broker) bool { return b == slow }))
+	d.fillSeats()
+}
+
+// takeBack makes spares again of the brokers that have been left out for long enough, and are quiet.
+func (d *draft) takeBack(o observation) {
+	for id, slow := range d.Slow {
+		out := min(shortestOut<<(2*(min(max(slow.Strikes, 1), mostStrikes)-1)), longestOut)
+		noisy := slices.ContainsFunc(o.findings.Spares, func(s vitals.Spare) bool { return s.ID == id && s.Noisy })
+		switch {
+		case slow.Back && !slow.Since.within(strikeMemory, o.now):
+			delete(d.Slow, id)
+		case !slow.Since.within(out, o.now) && !noisy:
+			slow.Back = true
+			d.Slow[id] = slow
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package fold
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Late is how long a round may go without proposing a file before its table's lag is at risk. Thrifty rounds get longer.
+	Late = Period + 500*time.Millisecond
+	// A late round is overdue once it has also taken overdueRatio times what is usual for its band. Before
+	// that it will probably end sooner than another compactor could do it.
+	overdueRatio = 2
+	// usualWeight is how many rounds the usual time remembers, roughly.
+	usualWeight = 4
+)
+
+// A Progress tells others how the folding of one band goes, and lets them end it.
+type Progress struct {
+	Bytes  atomic.Int64 // of the events that were folded
+	Files  atomic.Int64 // that were made of them
+	Behind atomic.Bool  // rounds follow one another without a rest, or this one has outlasted its Period
+
+	// Warm says that the Folder is known to have cores to spare. It is set before Run.
+	Warm bool
+	// Rival says that the band's last owner may still propose a file. It is set before Run, and holds for one round.
+	Rival atomic.Bool
+
+	mu       sync.Mutex
+	loops    map[*band]*loop // the band's own, and those of tables that are set aside
+	finished bool
+}
+
+// A loop is how one series of rounds keeps time.
+type loop struct {
+	limit  time.Duration // its Late
+	usual  time.Duration // of the rounds that were not late and made files
+	since  time.Time     // when its round began or last proposed; zero between rounds
+	first  bool          // it has yet to propose
+	missed bool          // this round has been late
+	misses int           // so have this many before it, in a row
+}
+
+// Finish lets no more rounds begin, and reports whether the last has ended.
+func (p *Progress) Finish() (ended bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.finished = true
+	for _, l := range p.loops {
+		if !l.since.IsZero() {
+			return false
+		}
+	}
+	return true
+}
+
+// Lateness reports whether a round is late, and whether it is overdue, so that another compactor had better do it.
+//
+// A band whose last two rounds were late is both, so the answer does not change with every round
+// under overload. A costly table does not count, since it would be no quicker elsewhere.
+func (p *Progress) Lateness() (late, overdue bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for b, l := range p.loops {
+		if b.isCostly() {
+			continue
+		}
+		late = late || l.misses >= 2 || l.isLate()
+		overdue = overdue || l.misses >= 2 || l.isLate() && time.Since(l.since) > overdueRatio*l.usual
+	}
+	return late, overdue
+}
+
+func (l *loop) isLate() bool { return !l.since.IsZero() && time.Since(l.since) > l.limit }
+
+// beginRound reports whether one may begin.
+func (p *Progress) beginRound(b *band) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.finished {
+		return false
+	}
+	if p.loops == nil {
+		p.loops = map[*band]*loop{}
+	}
+	if p.loops[b] == nil {
+		p.loops[b] = &loop{limit: Late - Period + b.pacer.roundLength()}
+		if p.Warm {
+			p.loops[b].usual = Period // a band that has just moved has two rounds' events, and cold buffers
+		}
+	}
+	p.loops[b].since = time.Now()
+	p.loops[b].first = true
+	return true
+}
+
+// advance is called when a batch has been proposed.
+func (p *Progress) advance(b *band) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := p.loops[b]; l != nil {
+		if l.isLate() {
+			l.missed = true
+		} else if l.first {
+			l.usual += (time.Since(l.since) - l.usual) / usualWeight
+		}
+		l.first = false
+		l.since = time.Now()
+	}
+}
+
+func (p *Progress) endRound(b *band) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.loops[b]
+	if l.missed || l.isLate() {
+		l.misses++
+	} else {
+		l.misses = 0
+	}
+	l.missed = false
+	l.since = time.Time{}
+}
+
+func (p *Progress) forget(b *band) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.loops, b)
+}
