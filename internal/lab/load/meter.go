@@ -30,6 +30,8 @@ const (
 	storeLists    = `tarn_s3_requests_total{op="list"`
 	storedBytes   = "tarn_s3_stored_bytes"
 	catalogTxns   = "tarn_catalog_txns_total"
+	catalogReads  = "tarn_catalog_read_seconds_count"
+	catalogBytes  = "tarn_catalog_bytes_written_total"
 	// An outside store has no counters, so the nodes' own stand in for them.
 	sentPuts  = `tarn_objstore_requests_total{op="put"`
 	sentGets  = `tarn_objstore_requests_total{op="get"`
@@ -37,7 +39,7 @@ const (
 )
 
 var (
-	counters = []string{cpuSeconds, storePuts, storeGets, storeLists, sentPuts, sentGets, sentLists, catalogTxns}
+	counters = []string{cpuSeconds, storePuts, storeGets, storeLists, sentPuts, sentGets, sentLists, catalogTxns, catalogReads, catalogBytes}
 	series   = append([]string{residentBytes, startTime, storedBytes}, counters...)
 )
 

@@ -111,12 +111,17 @@ func (t *tally) add(other tally) {
 type usage struct {
 	ClusterCPUSeconds, StoredBytes          float64
 	PutsPerS, GetsPerS, ListsPerS, TxnsPerS float64
+	CompactorPutsPerS                       float64
+	CatalogBytesPerS                        float64
+	CatalogReadsPerS                        map[string]float64 // by role
 
 	Cores      map[string][]float64 // by role, for each process
 	PeakMemory map[string]int64
 }
 
-func newUsage() usage { return usage{Cores: map[string][]float64{}, PeakMemory: map[string]int64{}} }
+func newUsage() usage {
+	return usage{CatalogReadsPerS: map[string]float64{}, Cores: map[string][]float64{}, PeakMemory: map[string]int64{}}
+}
 
 func usageOf(atStart, atEnd, settled reading, checkerGets int64) usage {
 	u, seconds := newUsage(), atEnd.at.Sub(atStart.at).Seconds()
@@ -130,6 +135,11 @@ func usageOf(atStart, atEnd, settled reading, checkerGets int64) usage {
 		u.ListsPerS = atEnd.since(atStart, sentLists) / seconds
 	}
 	u.TxnsPerS = atEnd.since(atStart, catalogTxns) / seconds
+	u.CatalogBytesPerS = atEnd.since(atStart, catalogBytes) / seconds
+	u.CompactorPutsPerS = atEnd.since(atStart, sentPuts, "compactor") / seconds
+	for _, role := range []string{"broker", "compactor"} {
+		u.CatalogReadsPerS[role] = atEnd.since(atStart, catalogReads, role) / seconds
+	}
 	for node, last := range settled.nodes {
 		used := atEnd.nodes[node].totals[cpuSeconds] - atStart.nodes[node].totals[cpuSeconds]
 		u.Cores[node.Role] = append(u.Cores[node.Role], used/seconds)
@@ -145,6 +155,11 @@ func (u *usage) add(other usage) {
 	u.GetsPerS += other.GetsPerS
 	u.ListsPerS += other.ListsPerS
 	u.TxnsPerS += other.TxnsPerS
+	u.CatalogBytesPerS += other.CatalogBytesPerS
+	u.CompactorPutsPerS += other.CompactorPutsPerS
+	for role, reads := range other.CatalogReadsPerS {
+		u.CatalogReadsPerS[role] += reads
+	}
 	for role, cores := range other.Cores {
 		u.Cores[role] = append(u.Cores[role], cores...)
 		u.PeakMemory[role] = max(u.PeakMemory[role], other.PeakMemory[role])
