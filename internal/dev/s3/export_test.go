@@ -20,3 +20,10 @@ func (s *Server) Kept() uint64 {
 
 // Puts is this node's own count.
 func (s *Server) Puts() uint64 { return s.disk.witness.newest() }
+
+// SetBudget gives each key range so many reads, and as many writes, a second.
+func (s *Server) SetBudget(perSecond int) {
+	s.conditions.mu.Lock()
+	defer s.conditions.mu.Unlock()
+	s.conditions.profile.budget = requestBudget{writes: perSecond, reads: perSecond, rangeDepth: generalBudget.rangeDepth}
+}
