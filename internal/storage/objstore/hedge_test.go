@@ -101,7 +101,10 @@ func TestFailedPutRacingItsHedgeIsNeverASuccess(t *testing.T) {
 		}
 		var winner int
 		var err error
-		synctest.Test(t, func(*testing.T) { winner, _, err = playIn(ctx, testHedger(), 0, script...) })
+		synctest.Test(t, func(*testing.T) {
+			defer time.Sleep(twinLinger)
+			winner, _, err = playIn(ctx, testHedger(), 0, script...)
+		})
 		if s := script[min(winner, len(script)-1)]; err == nil && (s.err != nil || s.after == forever) {
 			rt.Fatalf("the call succeeded by attempt %d, which did not", winner)
 		}
@@ -268,6 +271,7 @@ func TestOnlyAnUrgentGetOfMiddleSizeOnAClearLinkHasTwoTwins(t *testing.T) {
 		{op: OpPut, bytes: minTripletBytes, attempts: 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(twinLinger)
 			h := testHedger()
 			if c.wasFull {
 				h.uplink.fullUntil = time.Now()

@@ -45,6 +45,7 @@ func simulate(t *testing.T, p policy, w writer, profileName string, segments int
 	}
 	o.put = make([]time.Duration, segments)
 	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(twinLinger)
 		h := newHedger(p, newMetrics(nil))
 		var mu sync.Mutex
 		var wg sync.WaitGroup
