@@ -31,30 +31,18 @@ func readByAlias(f *member, writer *version) (_ reading, found bool) {
 func (f *member) matchesIn(writer *version) (own *member, aliased []*member) {
 	own = f.namesakeIn(writer)
 	aliased = writer.membersNamed(f.aliases, own)
-	if len(aliased) == 0 {
+	// Nothing chooses between two aliases, not even that one of them names a newer field.
+	if own == nil || len(aliased) != 1 {
+		return own, aliased
+	}
+
+	// If one of the two has given up the other's name, that other is a newer field. Of two that have swapped, f is its namesake.
+	other := aliased[0]
+	switch {
+	case slices.Contains(writer.takers[other.stored.Name], own):
 		return own, nil
-	}
-
-	// If one of them has given up another's name, that other is a newer field. Of two that have swapped, f is its namesake.
-	all := aliased
-	if own != nil {
-		all = append(slices.Clone(aliased), own)
-	}
-	namesake := own
-	isNewer := func(m *member) bool {
-		return slices.ContainsFunc(writer.takers[m.stored.Name], func(older *member) bool {
-			haveSwapped := slices.Contains(writer.takers[older.stored.Name], m)
-			return older != m && slices.Contains(all, older) && (!haveSwapped || older == namesake)
-		})
-	}
-	if own != nil && isNewer(own) {
-		own = nil
-	}
-	aliased = slices.DeleteFunc(slices.Clone(aliased), isNewer)
-
-	// Those that the reader has no other use for come first.
-	if unused := slices.DeleteFunc(slices.Clone(aliased), f.in.hasNamesake); len(unused) > 0 {
-		return own, unused
+	case slices.Contains(writer.takers[own.stored.Name], other):
+		return nil, aliased
 	}
 	return own, aliased
 }

@@ -42,8 +42,14 @@ func TestAnAvroFieldThatMatchesTwoOfAWritersGetsNoName(t *testing.T) {
 
 	both := avroVersion(`{"name":"c","type":"int","aliases":["a","b"]}`)
 	newNamedTable(t, avroInts("a b")...).register(both).fold("\x01\x02\x04", "\x02\x06").backfill().want("c", "away")
-	// Here b has been a, so the a beside it is a newer field.
-	newNamedTable(t, avroInts("a", "a=0 b<a")...).register(both).fold("\x01\x02", "\x02\x04\x06", "\x03\x08").backfill().want("c", "int: 1 3 4")
+	// Here b has been a, so the a beside it is a newer field. No decoder knows that.
+	newNamedTable(t, avroInts("a", "a=0 b<a")...).register(both).fold("\x01\x02", "\x02\x04\x06", "\x03\x08").backfill().
+		want("c", "away").wantReason("c", "b_int")
+	// Nor does it help that the reader has that newer field too. Dropping its alias does.
+	const newer = `{"name":"a","type":"int"},`
+	newNamedTable(t, avroInts("a", "a=0 b<a")...).register(avroVersion(newer+`{"name":"c","type":"int","aliases":["a","b"]}`)).
+		fold("\x02\x04\x06", "\x03\x08\x0a").backfill().want("c", "away").want("a", "int: 2 4").
+		register(avroInts("a c<b")...).backfill().want("c", "int: 3 5")
 }
 
 func TestACopyIsMadeAgainOnceItsColumnIsWidened(t *testing.T) {
