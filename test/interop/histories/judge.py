@@ -82,6 +82,13 @@ def is_of_branch(value, step):
     return type(value) in (int, float) if kind in NUMBERS else type(value) is PYTHON_TYPES[kind]
 
 
+def only_look_alike(branch, other):
+    """Reports whether two branches decode to one Python type, though no decoder reads one as the other."""
+    if branch.kind == other.kind == "record":
+        return branch.name != other.name
+    return {branch.kind, other.kind} in ({"enum", "string"}, {"enum", "bytes"})
+
+
 def pick(value, path, shown=False, whole=False):
     """Follows a path into a decoded value, or into a row that an engine has shown. whole keeps a record's fields."""
     if value is None:
@@ -274,7 +281,7 @@ class Judge:
             are_unions = t.branches and written.branches
             t = next((b for b in t.branches if is_of_branch(value, branch_step(b))), t)
             written = next((b for b in written.branches if is_of_branch(value, branch_step(b))), written)
-            if are_unions and t.kind == written.kind == "record" and t.name != written.name:
+            if are_unions and only_look_alike(t, written):
                 return OTHER_BRANCH
             if t.kind == "list" and isinstance(value, list):
                 return [rename(v, t.item, written.item or written) for v in value]
