@@ -52,6 +52,25 @@ func TestAFieldsNameReturnsWhateverTypesItHasHad(t *testing.T) {
 	})
 }
 
+func TestANameIsShownIfEveryRowHasAValueOfItsType(t *testing.T) {
+	wantShown := func(t *testing.T, x *namedTable, name string) {
+		var verdict error
+		if x.backfill().namedColumn(name) == 0 {
+			verdict = errors.New("no column has the name after the backfill")
+		}
+		knownbug.Shows(t, verdict)
+	}
+	t.Run("a Protobuf rename of a field that JSON had with another type", func(t *testing.T) {
+		wantShown(t, newNamedTable(t).fold(`{"place":"Oslo","tip":1}`).
+			register(protobufVersion("int32 tip = 2;"), protobufVersion("bytes place = 1;"), protobufVersion("bytes stops = 1;")).
+			fold("\x02\x00\x0a\x01y"), "stops")
+	})
+	t.Run("a list that was always empty in JSON", func(t *testing.T) {
+		item := avroRecord("Item", `{"name":"total","type":["null","string"]}`)
+		wantShown(t, newNamedTable(t).fold(`{"qty":2,"items":[]}`).register(avroField("items", `{"type":"array","items":`+item+`}`)), "items")
+	})
+}
+
 func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
 	x := newNamedTable(t, jsonField("id", `{"type":"integer"}`)).fold(`{"id":1152921504606846977}`, `{"id":1152921504606846978}`).
 		register(jsonField("id", `{"type":"number"}`)).fold(`{"id":1.5}`).backfill()
