@@ -68,12 +68,26 @@ The generator also gave two fields one alias. The registry refuses that, as the 
 | 5053 | Two Protobuf records swapped names, which stay away | Open: a struct can get no second column. Binding by the field's number would do, but would part the columns that a topic's messages share |
 | 5001 | As 1021 | Open |
 | 8130 | A JSON member went from `integer` to `number` and back, and its name returned to the old long. That had dropped the fractions without an error, as a column without the name may | A column that takes a name now waits for a backfill, if JSON has reached it only as an echo |
-| 8080 | An enum's row was null in a union's new `string` branch | The judge is wrong, and is not mended: it takes any symbol for a string. A unit test shows the symbol in its own branch |
-| 8215, 8233, 8263 | Names are withheld, though a decoder defines them: a Protobuf rename after plain JSON, records that swap names, and a member without a default in a list | Open. The query fails |
-| 8440 | A field has two aliases, and a writer has both names, one as a newer field. Tarn shows the older field's own value, which no stock decoder gives | Open. No cell has a value that its field lacks, but by the rule the name should be withheld |
+| 8080 | An enum's row was null in a union's new `string` branch | The judge was wrong: it took any symbol for a string. It now wants null there, as for a record of another branch |
+| 8215, 8233, 8263 | Names are withheld, though a decoder defines them: a Protobuf rename after plain JSON, records that swap names, and a member without a default in a list | Open, each with a known issue. The query fails. The list had always been empty in JSON |
+| 8440 | A field has two aliases, and a writer has both names, one as a newer field. Tarn showed the older field's own value | Withheld: see below |
 | 8174 | As 1021 | Open |
 
 Seeds 8000 to 8499 were played with both engines, before the fix of 8130: 11,549 answers and 968,052 cells, in 13 minutes. The seven above disagreed, so the goal of 500 that agree is still not met. No event's bytes differed.
+
+**Two aliases in one writer (8440).** Two guesses chose between them: which is the newer field, and which the reader has no other use for. Both are gone, so the name is withheld until one alias is dropped.
+We took the old answer for one that no decoder gives, and that was wrong. With the whole reader, fastavro gives it wherever the row decodes, because the reader's own field of that name takes the newer one.
+The judge cuts that field away. Withholding was still chosen over teaching the judge: an alias comes first, as in Java, and that leaves one field two of the writer's.
+
+Then 9000 to 9099 and 9500 to 9599 were played with both engines: 4,737 answers and 397,556 cells, with no wrong cell or byte. One withheld a name needlessly, which is open:
+in 9094 a JSON map of numbers had an integer that a double would round, and then became an object without that key.
+
+**Two older reproductions that reach no verdict.** Neither showed a wrong answer.
+
+- PyIceberg's sum in a map of lists looks for `price`, and crashes. That client [gets `price_double`](bug-pyiceberg-goes-by-name-in-nested-collections.md) there, with the right sum of 1050.
+- Time travel on a table of 900 fields waits 120 s for a backfill after each of eleven new fields. The rest between rounds doubles, so on busy cores one took 141 s.
+  A copy that waits only for the rows reached 645 KB of schemas, and the first snapshot still gave its 100 prices. `price` no longer turns to text, so that scene moves no name.
+  `TestASnapshotFromBeforeABackfillKeepsItsSchemaOrExpires` has the case where one moves.
 
 **The five cases that pass.** One was a wrong answer: a Protobuf field that gained `optional` kept its zeros, so the same bytes gave 0 in an old row and null in a new one, and `count` and `avg` differed from a consumer's.
 A copy now leaves that value out (`Fill.Unset`), and the judge no longer allows it. Withholding was the alternative, and would have cost a name for an everyday change.

@@ -69,6 +69,11 @@ func TestANameIsShownIfEveryRowHasAValueOfItsType(t *testing.T) {
 		item := avroRecord("Item", `{"name":"total","type":["null","string"]}`)
 		wantShown(t, newNamedTable(t).fold(`{"qty":2,"items":[]}`).register(avroField("items", `{"type":"array","items":`+item+`}`)), "items")
 	})
+	t.Run("a JSON map with an integer that a double would round, and then an object", func(t *testing.T) {
+		numbers := jsonField("n", `{"type":"object","additionalProperties":{"type":"number"}}`)
+		object := jsonField("n", `{"type":"object","properties":{"a":{"type":"number"}}}`)
+		wantShown(t, newNamedTable(t, numbers).fold("\x01"+`{"n":{"k":9007199254740993}}`).register(object).fold("\x02"+`{"n":{"a":2}}`), "n")
+	})
 }
 
 func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
