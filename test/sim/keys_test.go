@@ -19,11 +19,13 @@ import (
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/internal/cli/check"
+	"github.com/tarnhq/tarn/internal/cli/erase"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/settings"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -56,6 +58,7 @@ type tenant struct {
 	t           *testing.T
 	events      int64
 	producerIDs []int64
+	erasures    []erasure.Receipt
 }
 
 // moveIn leaves a key of every kind that lasts, also those of a restore and of an upgrade.
@@ -88,6 +91,7 @@ func (n *tenant) moveIn() {
 	}}))
 
 	n.transact()
+	n.erase(transport)
 	n.writeAsASecuredBroker(n.t)
 	member := must(cluster.Join(ctx, n.catalog, n.store))
 	must(settings.SuperUsers.Agree(ctx, member, settings.Wish[[]string]{}, slog.New(slog.DiscardHandler)))
@@ -110,6 +114,31 @@ func (n *tenant) transact() {
 	conn := x.coordinator()
 	for n.keysByKind()["txn/base"] == "" {
 		x.want(askRaw[*kmsg.InitProducerIDResponse](conn, &kmsg.InitProducerIDRequest{TransactionalID: new("y"), TransactionTimeoutMillis: 1000}).ErrorCode, nil)
+	}
+}
+
+// erase leaves an erasure open, since the restore has kept older objects.
+func (n *tenant) erase(transport *http.Transport) {
+	ctx := n.t.Context()
+	n.create(topic.Spec{Name: peopleTopic, Partitions: 1})
+	client := n.kafkaClient()
+	defer client.Close()
+	must(0, client.ProduceSync(ctx, &kgo.Record{Topic: peopleTopic, Key: []byte("goes")}, &kgo.Record{Topic: peopleTopic, Key: []byte("stays")}).FirstErr())
+	eraser := n.eraser(peopleTopic, transport)
+	n.erasures = must(order(ctx, eraser, erase.Wish{Keys: [][]byte{[]byte("goes")}}, false))
+	must(0, eraser.Await(ctx, n.erasures, erasure.Stage.IsHidden))
+}
+
+func (n *tenant) requireErased(ctx context.Context) {
+	n.t.Helper()
+	transport := &http.Transport{DialContext: n.dial}
+	defer transport.CloseIdleConnections()
+	fetcher := n.fetcher(n.brokers()[0])
+	defer fetcher.Close()
+	served := fetchAt(ctx, fetcher, place{topic: peopleTopic})
+	receipt, err := n.eraser(peopleTopic, transport).Receipt(ctx, n.erasures[0].ID)
+	if err != nil || receipt.Request != n.erasures[0].Request || served[place{peopleTopic, 0, 0}] != "" {
+		n.t.Fatalf("%v is served after %+v: %v", served, receipt, err)
 	}
 }
 
@@ -158,6 +187,7 @@ func (n *tenant) requireNothingLost() {
 		n.t.Fatalf("the group has %v: %v", offsets, err)
 	}
 	n.wantRows(n.t, "live", "paid", "a")
+	n.requireErased(ctx)
 	n.newTransactor(n.t, "y", time.Minute)
 }
 

@@ -37,9 +37,10 @@ const (
 
 // A salvage is the side topic in the making. It has one partition.
 type salvage struct {
-	topic   *topic.Topic // nil until there is an event
-	events  record.Offset
-	unknown record.Offset // of partitions that the restore does not know
+	topic    *topic.Topic // nil until there is an event
+	events   record.Offset
+	withheld record.Offset // left in their segments, since some may be erased
+	unknown  record.Offset // of partitions that the restore does not know
 
 	state   *lane.State
 	rebuild lane.Rebuild
@@ -80,6 +81,16 @@ func (b *builder) salvageRecords(ctx context.Context, id lane.ID, slot lane.Slot
 	if !known {
 		s.unknown += count
 	}
+	return count, err
+}
+
+// withholdRecords is salvageRecords for those that must not be served. It only counts them.
+func (b *builder) withholdRecords(_ context.Context, _ lane.ID, _ lane.Slot, batches []byte) (count record.Offset, _ error) {
+	err := record.Scan(batches, func(record.Offset, *record.Record) error {
+		count++
+		return nil
+	})
+	b.salvage.withheld += count
 	return count, err
 }
 

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -20,7 +19,7 @@ import (
 // mappingTime is how long one table's maps may hold up the quick pass. The next pass goes on.
 const mappingTime = time.Minute
 
-func needsHoleMap(file *index.Node) bool { return file.Holes().Of(hole.Compacted) > 0 }
+func needsHoleMap(file *index.Node) bool { return file.Holes().Removed() > 0 }
 
 // addHoleMaps stores those that one table lacks. wanted has its files by the names of their maps.
 func (s *Scrubber) addHoleMaps(ctx context.Context, wanted map[string]*index.Node) error {

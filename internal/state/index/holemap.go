@@ -1,8 +1,8 @@
 package index
 
 // Only a file itself says which of its offsets are holes. If it is lost, older files and segments still have
-// the rows that compaction dropped, and the tombstones that deleted them may be long gone. So each compacted
-// file has a hole map beside it, by which a repair or a restore tells live rows from deleted ones.
+// the rows that compaction dropped, and the tombstones that deleted them may be long gone. So each file with
+// compacted or erased holes has a hole map beside it, by which a repair or a restore tells live rows from deleted ones.
 
 import (
 	"cmp"

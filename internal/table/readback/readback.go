@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -84,9 +83,9 @@ func (c *Checker) Check(ctx context.Context, name string, data []byte, info tabl
 	return c.confirm(name, data, info)
 }
 
-// PutHoleMap uploads a file's index.HoleMap, if compaction has dropped any of its rows. The file must not be proposed without.
+// PutHoleMap uploads a file's index.HoleMap, if compaction or an erasure has dropped any of its rows. The file must not be proposed without.
 func (c *Checker) PutHoleMap(ctx context.Context, name string, data []byte, info tablefile.Info, unaccepted bool) error {
-	if info.Holes().Of(hole.Compacted) == 0 {
+	if info.Holes().Removed() == 0 {
 		return nil
 	}
 	holes, err := index.MapHoles(data, info)

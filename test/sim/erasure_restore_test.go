@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/restore"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/erasure"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+func (c *clerk) backUp() *backup.Image {
+	time.Sleep(30 * time.Second)
+	return must(backup.Take(c.t.Context(), c.catalog))
+}
+
+// restoreFrom loses the catalog and all newer images. Only brokers run afterwards, so nothing is erased a second time.
+func (c *clerk) restoreFrom(old *backup.Image) {
+	ctx := c.t.Context()
+	c.end()
+	for _, image := range c.store.Objects(backup.Folder) {
+		must(0, c.store.Delete(ctx, image.Name))
+	}
+	c.catalog = catalog.NewMemory()
+	c.link = c.catalog
+	must(restore.Run(ctx, restore.Config{Catalog: c.catalog, Store: c.store, Bucket: bucket, Backups: []*backup.Image{old}, Logger: slog.New(slog.DiscardHandler)}))
+	must(0, restore.Accept(ctx, c.catalog, c.store, must(cluster.VisitAnyLevel(ctx, c.catalog, c.store)).Identity().Restore))
+	c.restartAll(c.brokers())
+	time.Sleep(rejoinTime)
+}
+
+func (c *clerk) objects() (objects []string) {
+	for _, file := range c.files() {
+		if file.HasObject() {
+			objects = append(objects, file.Object)
+		}
+	}
+	return objects
+}
+
+func TestAnErasureOutlastsARestoreFromABackupThatIsOlder(t *testing.T) {
+	withClerk(t, time.Minute, uncompacted, func(c *clerk) {
+		c.write("a=1 P=1 b=1")
+		old := c.backUp()
+		c.write("P=2 c=1")
+		r := c.await(c.order(), erasure.Hidden)
+		c.restoreFrom(old)
+		c.expect("0:a=1 2:b=1 4:c=1")
+
+		c.restartAll(c.compactors())
+		c.requireHeldUp(r, erasure.Hidden, "--release-segments")
+		must(0, restore.Release(t.Context(), c.catalog, c.store))
+		c.await(r, erasure.Gone)
+		c.expect("0:a=1 2:b=1 4:c=1")
+	})
+}
+
+// The first value is in no order, since the table had let it go before the search. The backup still names it.
+func TestNeitherARestoreNorARepairAfterItRevivesAnOlderValue(t *testing.T) {
+	t.Run("compacted", func(t *testing.T) {
+		withClerk(t, 24*time.Hour, topic.Config{topic.CleanupPolicy: "compact,delete"}, func(c *clerk) {
+			c.write("P=1 a=1")
+			old := c.backUp()
+			c.skip(time.Hour)
+			c.write("P=2 b=1")
+			time.Sleep(time.Minute)
+			c.expect("1:a=1 2:P=2 3:b=1")
+			c.await(c.order(), erasure.Hidden)
+			c.restoreFrom(old)
+			c.expect("1:a=1 3:b=1")
+			c.repairAfterLosing(c.objects()...)
+			c.expect("1:a=1 3:b=1")
+		})
+	})
+	t.Run("deleted by offset", func(t *testing.T) {
+		withClerk(t, 24*time.Hour, uncompacted, func(c *clerk) {
+			c.write("P=1")
+			old := c.backUp()
+			c.write("a=1 P=2 b=1")
+			admin := kadm.NewClient(c.newClient())
+			must(admin.DeleteRecords(t.Context(), kadm.Offsets{ledgerTopic: {0: {Topic: ledgerTopic, At: 1}}}))
+			admin.Close()
+			for len(c.files()) == 0 || c.files()[0].Runs[0].First == 0 {
+				time.Sleep(10 * time.Second)
+			}
+			if r := c.await(c.order(), erasure.Hidden); r.Events != 1 {
+				t.Fatalf("the search found %d events", r.Events)
+			}
+			c.restoreFrom(old)
+			c.expect("1:a=1 3:b=1")
+			c.repairAfterLosing(c.objects()...)
+			c.expect("1:a=1 3:b=1")
+		})
+	})
+}
+
+func TestARepairRevivesNothingThoughTheHoleMapIsLostWithItsFile(t *testing.T) {
+	withClerk(t, 24*time.Hour, uncompacted, func(c *clerk) {
+		c.write("a=1 P=1 b=1")
+		c.await(c.order(), erasure.Hidden)
+		file := c.files()[0].Object
+		c.repairAfterLosing(file, index.HoleMapName(file))
+		c.expect("0:a=1 2:b=1")
+	})
+}
+
+// By then the order has gone, and an operator takes an older file from the bucket's versions.
+func TestARepairRevivesNothingFromAFileThatIsPutBackAfterTheReceipt(t *testing.T) {
+	withClerk(t, 5*time.Second, uncompacted, func(c *clerk) {
+		c.write("a=1 P=1 b=1")
+		time.Sleep(20 * time.Second)
+		older := c.files()[0].Object
+		data := must(c.store.Get(t.Context(), older, objstore.Whole))
+		c.await(c.order(), erasure.Gone)
+		time.Sleep(5 * time.Second)
+		c.compactors()[0].process().kill()
+		must(0, c.store.Memory.Put(t.Context(), older, data))
+		c.repairAfterLosing(c.files()[0].Object)
+		c.expect("0:a=1 2:b=1")
+	})
+}
+
+// Only the order tells that offset 1 was given out. If a new event got it, that would be erased.
+func TestARestoreGivesNoOffsetOfAnErasureToAnotherEvent(t *testing.T) {
+	withClerk(t, 24*time.Hour, uncompacted, func(c *clerk) {
+		c.write("a=1")
+		old := c.backUp()
+		kept := c.objects()
+		c.write("P=1")
+		c.await(c.order(), erasure.Hidden)
+		c.end()
+		for _, object := range c.store.Objects("") {
+			isNewFile := strings.HasSuffix(object.Name, ".parquet") && object.Name != kept[0]
+			if isNewFile || object.Size > 0 && strings.HasPrefix(object.Name, segment.Folder) || strings.HasPrefix(object.Name, "checkpoints/") {
+				must(0, c.store.Memory.Delete(t.Context(), object.Name))
+			}
+		}
+		c.restoreFrom(old)
+		c.restartAll(c.compactors())
+		c.write("b=1")
+		time.Sleep(2 * time.Minute)
+		if rows := c.root().Iceberg.Rows; rows != 2 {
+			t.Errorf("the table has %d rows, want a and b", rows)
+		}
+	})
+}
+
+func TestNoErasedEventIsSalvagedAndAReceiptWaitsForASalvageTopic(t *testing.T) {
+	withClerk(t, time.Minute, topic.Config{topic.CleanupPolicy: "delete"}, func(c *clerk) {
+		c.create(topic.Spec{Name: "other", Partitions: 1})
+		old := c.backUp()
+		c.write("a=1 P=1")
+		client := c.newClient()
+		must(0, client.ProduceSync(t.Context(), &kgo.Record{Topic: "other", Value: []byte("x")}).FirstErr())
+		client.Close()
+		r := c.await(c.order(), erasure.Hidden)
+		c.end()
+		// Without their claims the segments' events have no offsets.
+		for _, object := range c.store.Objects(segment.Folder) {
+			if data := must(c.store.Get(t.Context(), object.Name, objstore.Whole)); len(data) > 0 {
+				must(0, c.store.Memory.Put(t.Context(), object.Name, data[:int64(len(data))-segment.TrailerSize(data)]))
+			}
+		}
+		c.restoreFrom(old)
+		fetcher := c.fetcher(c.brokers()[0])
+		defer fetcher.Close()
+		salvaged := fetchAt(t.Context(), fetcher, place{topic: restore.SalvagePrefix + "1"})
+		if len(salvaged) != 1 {
+			t.Errorf("the salvage has %v, want only the other topic's event", salvaged)
+		}
+
+		c.restartAll(c.compactors())
+		must(0, restore.Release(t.Context(), c.catalog, c.store))
+		time.Sleep(3 * time.Minute)
+		c.requireHeldUp(r, erasure.Hidden, restore.SalvagePrefix)
+		c.deleteSalvage(t.Context())
+		c.await(r, erasure.Gone)
+	})
+}
