@@ -60,7 +60,7 @@ func TestAnErasureOutlastsARestoreFromABackupThatIsOlder(t *testing.T) {
 
 		c.restartAll(c.compactors())
 		c.requireHeldUp(r, erasure.Hidden, "--release-segments")
-		must(0, restore.Release(t.Context(), c.catalog, c.store))
+		must(0, restore.Release(c.t.Context(), c.catalog, c.store))
 		c.await(r, erasure.Gone)
 		c.expect("0:a=1 2:b=1 4:c=1")
 	})
@@ -89,13 +89,13 @@ func TestNeitherARestoreNorARepairAfterItRevivesAnOlderValue(t *testing.T) {
 			old := c.backUp()
 			c.write("a=1 P=2 b=1")
 			admin := kadm.NewClient(c.newClient())
-			must(admin.DeleteRecords(t.Context(), kadm.Offsets{ledgerTopic: {0: {Topic: ledgerTopic, At: 1}}}))
+			must(admin.DeleteRecords(c.t.Context(), kadm.Offsets{ledgerTopic: {0: {Topic: ledgerTopic, At: 1}}}))
 			admin.Close()
 			for len(c.files()) == 0 || c.files()[0].Runs[0].First == 0 {
 				time.Sleep(10 * time.Second)
 			}
 			if r := c.await(c.order(), erasure.Hidden); r.Events != 1 {
-				t.Fatalf("the search found %d events", r.Events)
+				c.t.Fatalf("the search found %d events", r.Events)
 			}
 			c.restoreFrom(old)
 			c.expect("1:a=1 3:b=1")
@@ -121,11 +121,11 @@ func TestARepairRevivesNothingFromAFileThatIsPutBackAfterTheReceipt(t *testing.T
 		c.write("a=1 P=1 b=1")
 		time.Sleep(20 * time.Second)
 		older := c.files()[0].Object
-		data := must(c.store.Get(t.Context(), older, objstore.Whole))
+		data := must(c.store.Get(c.t.Context(), older, objstore.Whole))
 		c.await(c.order(), erasure.Gone)
 		time.Sleep(5 * time.Second)
 		c.compactors()[0].process().kill()
-		must(0, c.store.Memory.Put(t.Context(), older, data))
+		must(0, c.store.Memory.Put(c.t.Context(), older, data))
 		c.repairAfterLosing(c.files()[0].Object)
 		c.expect("0:a=1 2:b=1")
 	})
@@ -143,7 +143,7 @@ func TestARestoreGivesNoOffsetOfAnErasureToAnotherEvent(t *testing.T) {
 		for _, object := range c.store.Objects("") {
 			isNewFile := strings.HasSuffix(object.Name, ".parquet") && object.Name != kept[0]
 			if isNewFile || object.Size > 0 && strings.HasPrefix(object.Name, segment.Folder) || strings.HasPrefix(object.Name, "checkpoints/") {
-				must(0, c.store.Memory.Delete(t.Context(), object.Name))
+				must(0, c.store.Memory.Delete(c.t.Context(), object.Name))
 			}
 		}
 		c.restoreFrom(old)
@@ -151,7 +151,7 @@ func TestARestoreGivesNoOffsetOfAnErasureToAnotherEvent(t *testing.T) {
 		c.write("b=1")
 		time.Sleep(2 * time.Minute)
 		if rows := c.root().Iceberg.Rows; rows != 2 {
-			t.Errorf("the table has %d rows, want a and b", rows)
+			c.t.Errorf("the table has %d rows, want a and b", rows)
 		}
 	})
 }
@@ -162,29 +162,29 @@ func TestNoErasedEventIsSalvagedAndAReceiptWaitsForASalvageTopic(t *testing.T) {
 		old := c.backUp()
 		c.write("a=1 P=1")
 		client := c.newClient()
-		must(0, client.ProduceSync(t.Context(), &kgo.Record{Topic: "other", Value: []byte("x")}).FirstErr())
+		must(0, client.ProduceSync(c.t.Context(), &kgo.Record{Topic: "other", Value: []byte("x")}).FirstErr())
 		client.Close()
 		r := c.await(c.order(), erasure.Hidden)
 		c.end()
 		// Without their claims the segments' events have no offsets.
 		for _, object := range c.store.Objects(segment.Folder) {
-			if data := must(c.store.Get(t.Context(), object.Name, objstore.Whole)); len(data) > 0 {
-				must(0, c.store.Memory.Put(t.Context(), object.Name, data[:int64(len(data))-segment.TrailerSize(data)]))
+			if data := must(c.store.Get(c.t.Context(), object.Name, objstore.Whole)); len(data) > 0 {
+				must(0, c.store.Memory.Put(c.t.Context(), object.Name, data[:int64(len(data))-segment.TrailerSize(data)]))
 			}
 		}
 		c.restoreFrom(old)
 		fetcher := c.fetcher(c.brokers()[0])
 		defer fetcher.Close()
-		salvaged := fetchAt(t.Context(), fetcher, place{topic: restore.SalvagePrefix + "1"})
+		salvaged := fetchAt(c.t.Context(), fetcher, place{topic: restore.SalvagePrefix + "1"})
 		if len(salvaged) != 1 {
-			t.Errorf("the salvage has %v, want only the other topic's event", salvaged)
+			c.t.Errorf("the salvage has %v, want only the other topic's event", salvaged)
 		}
 
 		c.restartAll(c.compactors())
-		must(0, restore.Release(t.Context(), c.catalog, c.store))
+		must(0, restore.Release(c.t.Context(), c.catalog, c.store))
 		time.Sleep(3 * time.Minute)
 		c.requireHeldUp(r, erasure.Hidden, restore.SalvagePrefix)
-		c.deleteSalvage(t.Context())
+		c.deleteSalvage(c.t.Context())
 		c.await(r, erasure.Gone)
 	})
 }
