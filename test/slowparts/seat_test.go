@@ -1,45 +1,18 @@
 package slowparts
 
 import (
-	"context"
 	"fmt"
 	"regexp"
-	"sync"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
 const writtenEvents = "tarn_ingest_records_total"
-
-// stall stops a node for half of the time, in pauses too short to lose its lease, until stop is called.
-func stall(t *testing.T, c *harness.Cluster, name string) (stop func()) {
-	const pause = 200 * time.Millisecond
-	ctx, cancel := context.WithCancel(t.Context())
-	var stalling sync.WaitGroup
-	stalling.Go(func() {
-		for backoff.Sleep(ctx, pause) == nil {
-			stopped := c.Up.Signal(name, syscall.SIGSTOP)
-			time.Sleep(pause)
-			if resumed := c.Up.Signal(name, syscall.SIGCONT); stopped != nil || resumed != nil {
-				t.Errorf("stalling %s: %v, %v", name, stopped, resumed)
-			}
-		}
-	})
-	stop = func() {
-		cancel()
-		stalling.Wait()
-	}
-	t.Cleanup(stop)
-	return stop
-}
 
 func TestAStallingSeatLosesItsWorkUntilItRecovers(t *testing.T) {
 	tier.Slow(t)
@@ -65,7 +38,7 @@ func TestAStallingSeatLosesItsWorkUntilItRecovers(t *testing.T) {
 		})
 	}
 
-	stopStalls := stall(t, c, seat)
+	stopStalls := c.Stall(seat)
 	awaitState(`0% +avoided for being slow \(\w+: \d+ ms, against \d+ ms for its peers\)`)
 	harness.Eventually(t, func() error {
 		before := c.Metrics(seat).Sum(writtenEvents)

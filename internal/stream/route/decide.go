@@ -50,6 +50,7 @@ type observation struct {
 	running   int
 	unchanged time.Duration
 	findings  vitals.Findings
+	reports   []receivedReport
 	history   *history
 }
 

@@ -53,7 +53,7 @@ func (d *draft) swapSlow(o observation) (moves []string) {
 		}
 		d.Swaps = clusterBudget
 		d.passSequencing(i, slow, o.findings.Slow)
-		d.leaveOut(slow, finding, o.now)
+		d.leaveOut(slow, finding, o)
 		delete(seated, slow.ID)
 		moves = append(moves, moveSwap)
 	}
@@ -86,9 +86,10 @@ func (d *draft) passSequencing(cell int, slow Broker, found []vitals.Finding) {
 	}
 }
 
-func (d *draft) leaveOut(slow Broker, finding vitals.Finding, now time.Time) {
+func (d *draft) leaveOut(slow Broker, finding vitals.Finding, o observation) {
 	strikes := min(max(d.Slow[slow.ID].Strikes, 0)+1, mostStrikes)
-	d.Slow[slow.ID] = slowBroker{Finding: finding, Machine: slow.machine(), Since: momentOf(now), Strikes: strikes}
+	unsequenced := slices.ContainsFunc(o.reports, func(r receivedReport) bool { return r.from == slow && r.Unsequenced })
+	d.Slow[slow.ID] = slowBroker{Finding: finding, Machine: slow.machine(), Since: momentOf(o.now), Strikes: strikes, Unsequenced: unsequenced}
 	d.setBrokers(slices.DeleteFunc(slices.Clone(d.brokers), func(b Broker) bool { return b == slow }))
 	d.fillSeats()
 }

@@ -200,7 +200,7 @@ func (d *decider) next(t *Table, reports []receivedReport, findings vitals.Findi
 	}
 	return decide(observation{
 		now: now, stored: t.from.seating, fitted: t.cells, running: len(reports),
-		unchanged: now.Sub(t.from.since), findings: findings, history: &d.history,
+		unchanged: now.Sub(t.from.since), findings: findings, reports: reports, history: &d.history,
 	})
 }
 

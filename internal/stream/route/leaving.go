@@ -5,7 +5,7 @@ package route
 // idempotence they would store twice, or report as failed, what it was about to acknowledge.
 // So until it has answered it is announced as leaving: it has no lanes, and is still listed.
 //
-// A broker that is avoided for being slow is not: its clients are better off if they hang up.
+// So is a slow broker, if it has such producers. Otherwise its clients are better off if they hang up.
 // See journal/leaving-brokers.md.
 
 import (
@@ -135,15 +135,15 @@ func including(brokers []Broker, extra Broker) []Broker {
 }
 
 // DrainedSince returns when an operator's drain took this broker out of the routing. It
-// is the zero time if the broker is in it, or is left out for being slow.
+// is the zero time if the broker is in it. One that is left out for being slow counts as drained if it had producers without idempotence.
 func (r *Router) DrainedSince() time.Time { return r.view.Load().drained[r.cfg.Self] }
 
-// noteDrains takes in which of the brokers that v avoids are drained, and can be expected to answer promptly.
+// noteDrains takes in which of the brokers that v avoids count as drained.
 func (v *view) noteDrains(before *view, running []Broker) {
 	slow := v.seating.leftOut()
 	v.drained = map[Broker]time.Time{}
 	for _, b := range running {
-		if _, isSlow := slow[b.ID]; v.avoids(b.ID) && !isSlow {
+		if _, isSlow := slow[b.ID]; v.avoids(b.ID) && (!isSlow || v.seating.Slow[b.ID].Unsequenced) {
 			v.drained[b] = cmp.Or(before.drained[b], time.Now())
 		}
 	}

@@ -71,6 +71,8 @@ type slowBroker struct {
 	// Strikes counts the seats that it has lost while it was remembered.
 	Strikes int  `json:"Strikes"`
 	Back    bool `json:"Back,omitempty"`
+	// Unsequenced says that it had producers without idempotence, who must not hang up on it.
+	Unsequenced bool `json:"Unsequenced,omitempty"`
 }
 
 func (s seating) clone() seating {
