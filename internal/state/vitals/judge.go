@@ -73,6 +73,7 @@ func Judge(reports []Report) Findings {
 		return cmp.Or(cmp.Compare(b.DelayMs-b.PeersMs, a.DelayMs-a.PeersMs), cmp.Compare(a.ID, b.ID))
 	})
 	found.Backlog = hasBacklog(seats, slow)
+	found.Narrow = narrowSeats(seats, reports)
 	found.Spares = rankSpares(reports, slow)
 	return found
 }
@@ -229,15 +230,32 @@ func hasBacklog(seats []Report, slow map[int32]Finding) bool {
 		// A slow sequencer holds its whole cell back, and to move it is the cure.
 		_, sequencerIsSlow := slow[seat.Sequencer]
 		heldBack := seat.Vitals.Limited && !sequencerIsSlow
-		delayed := slices.ContainsFunc(ownSignals, func(signal Signal) bool {
-			return limits[signal].behind > 0 && seat.Vitals.Delays[signal].PeakMs >= limits[signal].behind
-		})
-		if heldBack || delayed || seat.Age > silentAfter {
+		if heldBack || seat.isDelayed() || seat.Age > silentAfter {
 			behind++
 		}
 	}
 	// If every seat is slow, a witness has shown that the cluster is not.
 	return 3*behind > 2*len(seats) && len(slow) < len(seats)
+}
+
+// isDelayed reports whether one of a broker's own delays is enough to give it a backlog.
+func (r Report) isDelayed() bool {
+	return slices.ContainsFunc(ownSignals, func(signal Signal) bool {
+		return limits[signal].behind > 0 && r.Vitals.Delays[signal].PeakMs >= limits[signal].behind
+	})
+}
+
+func narrowSeats(seats, reports []Report) (narrow []int32) {
+	keepingUp := filter(reports, func(r Report) bool {
+		return r.Age <= freshFor && (r.Vitals.Working || r.Vitals.Witness) && !r.Vitals.Limited && !r.isDelayed()
+	})
+	usual, known := usualPeak(keepingUp, Upload)
+	for _, seat := range seats {
+		if known && seat.Vitals.Delays[Upload].LastingMs > limits[Upload].beside(usual) {
+			narrow = append(narrow, seat.ID)
+		}
+	}
+	return narrow
 }
 
 // usualPeak returns the peak of a signal among some brokers, if any has measured it.

@@ -91,6 +91,9 @@ type Findings struct {
 	// NeedsWitness says that a seat may be slow, and no other has the work to be compared with.
 	// The judging broker should then call Meter.Witness.
 	NeedsWitness bool
+	// Narrow has the seats whose uploads are slow beside those of a broker that is not behind.
+	// Their own links are full, so more seats would carry more. With a slow store they would not.
+	Narrow []int32
 	// Spares are all brokers without a seat, the best first.
 	Spares []Spare
 }

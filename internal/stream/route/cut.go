@@ -90,8 +90,12 @@ func (d *draft) split(cell int, w weights, pieces int) { d.recut(cell, cell+1, w
 // recut makes some number of even cells from those from first up to end. Each old cell's
 // seats stay with as much of its weight as they can, and spares take any further cells.
 func (d *draft) recut(first, end int, w weights, count int) {
-	lanes := stretch{d.lanesOf(first).first, d.lanesOf(end - 1).end}
-	pieces := piecesOf(d.cut(lanes, w, count), lanes.end)
+	d.recutAt(first, end, w, d.cut(stretch{d.lanesOf(first).first, d.lanesOf(end - 1).end}, w, count))
+}
+
+// recutAt is recut with the places at which the new cells start.
+func (d *draft) recutAt(first, end int, w weights, starts []int) {
+	pieces := piecesOf(starts, d.lanesOf(end-1).end)
 
 	// Pairs that share nothing come last, and still keep seats that are warm.
 	type pair struct {
@@ -111,7 +115,7 @@ func (d *draft) recut(first, end int, w weights, count int) {
 	}
 	slices.SortStableFunc(pairs, func(a, b pair) int { return cmp.Compare(b.shared, a.shared) })
 
-	cells := make([]cell, count)
+	cells := make([]cell, len(pieces))
 	placed := map[int]bool{}
 	for _, p := range pairs {
 		if !placed[p.old] && cells[p.piece].Seats == nil {

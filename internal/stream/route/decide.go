@@ -69,12 +69,17 @@ func decide(o observation) (_ seating, moves []string) {
 	// Seats are given by the latest ranking, which is otherwise stored only now and then.
 	moved := d.clone()
 	moved.rank(o)
-	for _, rule := range []func(observation) []string{moved.swapSlow, moved.evenOutFirst, moved.relieve, moved.reshapeIdle, moved.adjust} {
+	rules := []func(observation) []string{
+		moved.swapSlow, moved.evenOutFirst, moved.relieve, moved.sizeByLoad, moved.mergeSurplus, moved.reshapeIdle, moved.adjust,
+	}
+	for _, rule := range rules {
 		if made := rule(o); len(made) > 0 {
 			return moved.seating, append(moves, made...)
 		}
 	}
 	d.Measured = moved.Measured
+	d.Sized = moved.Sized
+	d.Surplus = moved.Surplus
 	// On one machine the order tells nothing.
 	severalMachines := slices.ContainsFunc(d.brokers, func(b Broker) bool { return b.machine() != d.brokers[0].machine() })
 	if !d.Ranked.within(rankRest, o.now) && !d.Backlog.lasts() && (severalMachines || len(d.Noisy) > 0) {
@@ -105,7 +110,8 @@ func (o observation) backlog() backlog {
 // settled reports whether the spares that stand in for absent seats should keep them.
 func (o observation) settled() bool {
 	seats, _ := o.fitted.countSeats()
-	if float64(o.fitted.absent) <= math.Max(1, manyAbsent*float64(seats)) {
+	// In a backlog a broker has probably just missed a renewal, and will be back before its clients have left.
+	if float64(o.fitted.absent) <= math.Max(1, manyAbsent*float64(seats)) && !o.stored.Backlog.lasts() {
 		return o.unchanged > exodusGap // or all leases may be about to end
 	}
 	return o.unchanged >= settleTime || o.now.Sub(o.history.replacing) >= longestUnsettled

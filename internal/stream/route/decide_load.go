@@ -39,28 +39,63 @@ const (
 // overloads reports whether some events a second are too many for a seat.
 func (d *draft) overloads(events float64) bool { return events > splitAbove*d.seatEvents() }
 
-// evenOutFirst follows the first real traffic at once. Until then cells have equal numbers of lanes, whose loads may differ tenfold.
-func (d *draft) evenOutFirst(o observation) []string {
-	w, loads := o.history.lasting(d, firstSamples)
-	total := weights(loads).of(stretch{0, len(loads)}) / d.seatEvents()
-	if d.Measured || total <= measureAbove*float64(len(d.Cells)) || d.Evened.within(splitRest, o.now) {
-		return nil
-	}
+// hasLoad reports whether the cells have enough in all to be measured by it.
+func (d *draft) hasLoad(loads weights) bool { return d.meanLoad(loads) > measureAbove }
+
+func (d *draft) meanLoad(loads weights) float64 {
+	return loads.of(stretch{0, len(loads)}) / d.seatEvents() / float64(max(len(loads), 1))
+}
+
+// swapEchoes reports whether the last few samples show a swap more than they show the demand.
+func (d *draft) swapEchoes(now time.Time) bool {
 	for _, slow := range d.Slow {
-		if slow.Since.within(swapEcho, o.now) {
-			return nil
+		if slow.Since.within(swapEcho, now) {
+			return true
 		}
 	}
-	// Seats that are behind take what they can, and not what is sent. So they are measured again afterwards.
-	d.Measured = !d.Backlog.lasts()
-	if d.Backlog.lasts() && !slices.ContainsFunc(loads, d.overloads) {
+	return false
+}
+
+// evenOutFirst follows the first real traffic. Until then cells have equal numbers of lanes, whose loads may differ tenfold.
+func (d *draft) evenOutFirst(o observation) []string {
+	if d.Measured {
 		return nil
 	}
-	count := len(d.Cells)
-	if total > splitAbove*float64(count) && d.Measured {
-		count = min(int(math.Ceil(total)), count+d.roomForCells(), len(d.lanes))
+	w, loads := o.history.lasting(d, firstSamples)
+	longerWeights, longer := o.history.lasting(d, keptSamples)
+	if d.swapEchoes(o.now) {
+		w, loads = longerWeights, longer
+	}
+	// Seats that are behind take what they can, and not what is sent. So they are measured again afterwards.
+	behind := d.Backlog.lasts()
+	if !d.hasLoad(loads) || behind && !slices.ContainsFunc(loads, d.overloads) {
+		return nil
+	}
+	if slices.Max(loads) <= d.seatEvents() {
+		return d.evenOutInSteps(w, o.now)
+	}
+	if d.Evened.within(splitRest, o.now) {
+		return nil
+	}
+
+	count, mean := len(d.Cells), d.meanLoad(loads)
+	// Producers that have just connected send what they had held back.
+	isDemand := mean > surgeAbove || d.meanLoad(longer) > splitAbove
+	d.Measured = !behind && (mean <= splitAbove || isDemand)
+	if mean > splitAbove && d.Measured {
+		count = min(int(math.Ceil(mean*float64(count))), count+d.roomForCells(), len(d.lanes))
 	}
 	return d.evenOut(w, count, o.now)
+}
+
+// awaitsEvening reports whether the first real traffic is too young to show which cells are too small, and not just badly cut.
+func (d *draft) awaitsEvening(o observation) bool {
+	if d.Measured || d.Backlog.lasts() && !d.swapEchoes(o.now) {
+		return false
+	}
+	_, loads := o.history.lasting(d, firstSamples)
+	_, longer := o.history.lasting(d, keptSamples)
+	return d.hasLoad(loads) && !d.hasLoad(longer)
 }
 
 // evenOut moves every cut point, if that relieves the heaviest cell.
@@ -79,6 +114,9 @@ func (d *draft) evenOut(w weights, count int, now time.Time) []string {
 
 // relieve splits the cells that are overloaded. Without spares for that, it evens all out.
 func (d *draft) relieve(o observation) []string {
+	if d.awaitsEvening(o) {
+		return nil
+	}
 	if !d.Backlog.lasts() {
 		if moves := d.splitOverloaded(o); len(moves) > 0 {
 			return moves
@@ -167,7 +205,7 @@ func (d *draft) rest(first, end int, now time.Time) {
 // reshapeIdle gives a cluster that has had no traffic the shape that it would
 // have had, if its brokers and topics had all been there from the start.
 func (d *draft) reshapeIdle(o observation) []string {
-	if d.Measured || d.Backlog.lasts() || len(d.Cells) == 0 || len(o.history.recent) == 0 {
+	if d.Measured || d.Sized || d.Backlog.lasts() || len(d.Cells) == 0 || len(o.history.recent) == 0 {
 		return nil
 	}
 	for _, l := range o.history.recent[max(0, len(o.history.recent)-surgeSamples):] {
@@ -248,18 +286,25 @@ func (d *draft) merge(w weights) []string {
 	if len(d.Cells) <= d.cellsWanted() {
 		return nil
 	}
-	loads := d.loads(w)
-	lightest := 0
-	for i := range len(loads) - 1 {
-		if loads[i]+loads[i+1] < loads[lightest]+loads[lightest+1] {
-			lightest = i
-		}
-	}
-	if loads[lightest]+loads[lightest+1] > mergeBelow*d.seatEvents() {
+	lightest, events := d.lightestPair(w)
+	if events > mergeBelow*d.seatEvents() {
 		return nil
 	}
 	d.recut(lightest, lightest+2, w, 1)
 	return []string{moveMerge}
+}
+
+// lightestPair returns the first of the two neighbours that weigh least together, and their weight. That is infinite if there is one cell.
+func (d *draft) lightestPair(w weights) (first int, weight float64) {
+	loads := d.loads(w)
+	weight = math.Inf(1)
+	for i := range len(loads) - 1 {
+		if both := loads[i] + loads[i+1]; both < weight {
+			first = i
+			weight = both
+		}
+	}
+	return first, weight
 }
 
 // reachCellsWanted halves the widest cell, if brokers have joined a cluster that had too few for its partitions.
@@ -271,7 +316,7 @@ func (d *draft) reachCellsWanted() []string {
 	return []string{moveSplit}
 }
 
-// shift moves the cut point that relieves a busy cell the most.
+// shift moves the cut point that relieves a busy cell the most, by one step.
 func (d *draft) shift(w weights) []string {
 	loads := d.loads(w)
 	best, bestGain := -1, 0.0
@@ -286,7 +331,9 @@ func (d *draft) shift(w weights) []string {
 	if best < 0 {
 		return nil
 	}
-	d.recut(best, best+2, w, 2)
+	left, right := d.lanesOf(best), d.lanesOf(best+1)
+	goal := d.cut(stretch{left.first, right.end}, w, 2)[1]
+	d.recutAt(best, best+2, w, []int{left.first, w.stepTowards(right.first, goal)})
 	return []string{moveShift}
 }
 

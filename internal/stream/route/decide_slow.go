@@ -52,6 +52,7 @@ func (d *draft) swapSlow(o observation) (moves []string) {
 			paid[i] = true
 		}
 		d.Swaps = clusterBudget
+		d.rest(i, i+1, o.now) // what its producers have held back is no surge
 		d.passSequencing(i, slow, o.findings.Slow)
 		d.leaveOut(slow, finding, o)
 		delete(seated, slow.ID)

@@ -352,13 +352,53 @@ func TestNothingMovesInABacklogAndNothingIsLearnedFromIt(t *testing.T) {
 	}
 }
 
-func TestAColdClusterOnASlowStoreStopsSplittingWhenThatHasNotHelped(t *testing.T) {
+func TestAColdClusterSplitsNothingForABacklogThatIsNotItsSeatsFault(t *testing.T) {
+	for name, fault := range map[string]func(f *fleet, takes float64){
+		"a slow store":   func(f *fleet, takes float64) { f.storeTakes = takes },
+		"a slow catalog": func(f *fleet, takes float64) { f.catalogTakes = takes },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, threeZones...)
+			fault(f, 0.4*fleetPeak)
+			if f.run(fleetPeak, 2*time.Minute); f.cells() != 13 {
+				t.Errorf("%d cells, after %v", f.cells(), f.moves)
+			}
+		})
+		t.Run(name+" that recovers", func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, threeZones...)
+			fault(f, 0.4*fleetPeak)
+			f.run(fleetPeak, 15*time.Second)
+			fault(f, 0)
+			f.run(fleetPeak, 3*time.Minute)
+			f.wantShape("afterwards", 13, 13, 1.2*SeatEvents)
+		})
+	}
+}
+
+func TestSwapsThatOverlapInAColdStartSplitNothing(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, threeZones...)
-	f.storeTakes = 0.4 * fleetPeak
-	if f.run(fleetPeak, 2*time.Minute); f.cells() > 2*13 {
-		t.Errorf("%d cells, after %v", f.cells(), f.moves)
+	var sick []Broker
+	for _, cell := range []int{9, 10, 2, 8, 5} {
+		sick = append(sick, f.seat(cell, "a"))
+		f.slow = machineOf(sick...)
+		f.run(fleetPeak, time.Second)
 	}
+	f.run(fleetPeak, time.Minute)
+	f.wantShape("in the end", 13, 13, 1.2*SeatEvents)
+}
+
+func TestWhatProducersHeldBackAsTheyConnectedAddsNoCell(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, threeZones...)
+	for id := range f.shares {
+		f.shares[id] = 1.0 / 1000
+	}
+	f.run(1.5*fleetPeak, 4*time.Second)
+	f.run(fleetPeak, time.Minute)
+	f.wantShape("in the end", 13, 13, 1.2*SeatEvents)
 }
 
 func TestAColdClusterWithoutCPUSplitsNothing(t *testing.T) {

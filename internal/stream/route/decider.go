@@ -193,7 +193,7 @@ type decider struct {
 
 // next takes in one report for each running broker, and returns what decide makes of all that d has seen.
 func (d *decider) next(t *Table, reports []receivedReport, findings vitals.Findings, now time.Time) (seating, []string) {
-	d.history.note(t.cells, findings.Backlog, now)
+	d.history.note(t.cells, findings, now)
 	if !now.Before(d.nextSample) {
 		d.history.sample(t.cells, reports, now)
 		d.nextSample = now.Add(untilTick(now, sampleOffset))

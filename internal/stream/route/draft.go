@@ -21,6 +21,10 @@ const (
 	SeatEvents = 40_000
 	// seatPartitions is how many partitions are taken to bring that many, before any have been measured.
 	seatPartitions = 512
+	// keptSeats is how many of those stay without any load. Further ones are a guess, which leaves spares
+	// to swap with: at most guessedShare of the brokers have a seat. The first steady traffic corrects it.
+	keptSeats    = 39
+	guessedShare = 0.6
 	// fewestSeats is how many brokers write however quiet the cluster is. With two, no death stops every lane.
 	fewestSeats = 2
 )
@@ -121,7 +125,10 @@ func (d *draft) dropDoubleSeats() {
 // grow takes in the lanes from a place on, which are one topic's. They go to new
 // cells if the cluster now has too few, and otherwise to the last.
 func (d *draft) grow(first int) {
-	missing := min(d.cellsWanted()-len(d.Cells), len(d.lanes)-first)
+	missing := min(d.cellsGuessed()-len(d.Cells), len(d.lanes)-first)
+	if d.Sized {
+		missing = min(missing, d.cellsFor(len(d.lanes))-d.cellsFor(first)) // only the new lanes' load is unknown
+	}
 	if missing <= 0 {
 		return
 	}
@@ -180,9 +187,22 @@ func (d *draft) fewestCells() int {
 
 // cellsWanted is how many the partitions call for. Only measured load makes more, and nothing makes fewer.
 func (d *draft) cellsWanted() int {
-	wanted := int(math.Round(float64(len(d.lanes)) / d.cellLanes()))
+	if d.Sized {
+		return d.cellsKept()
+	}
+	return d.cellsGuessed()
+}
+
+func (d *draft) cellsKept() int {
+	wanted := min(d.cellsFor(len(d.lanes)), keptSeats/d.zones())
 	return min(max(wanted, d.fewestCells()), d.mostCells())
 }
+
+func (d *draft) cellsGuessed() int {
+	return max(d.cellsKept(), min(d.cellsFor(len(d.lanes)), int(guessedShare*float64(d.mostCells()))))
+}
+
+func (d *draft) cellsFor(lanes int) int { return int(math.Round(float64(lanes) / d.cellLanes())) }
 
 // cellLanes is how many lanes a cell is meant for, before any has been measured.
 func (d *draft) cellLanes() float64 { return float64(seatPartitions*d.zones()) / lane.Slots }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/vitals"
 )
 
 const (
@@ -26,6 +27,11 @@ const (
 	longestCatchUp = 2 * time.Minute
 	// stallBelow is the share of its usual traffic below which a cluster with a backlog has a stall.
 	stallBelow = 0.9
+	// A backlog that has lasted for hinderedSamples while every seat had room is one too, if they then take more.
+	hinderedSamples = 5
+
+	// narrowMemory is longer than a witness rests.
+	narrowMemory = 10 * time.Second
 )
 
 // A load is the events a second that each lane brings the busiest seat of its cell.
@@ -42,6 +48,9 @@ type history struct {
 	// all need, or others take the seats' CPU. What they take then and just after is not the demand.
 	collapsed, catchingUp time.Time // when it last was
 
+	hindered int // samples in a row, of a backlog in which no cell was overloaded
+
+	narrowSeen  map[int32]time.Time // when each seat's link last was found full
 	backlogSeen time.Time
 	replacing   time.Time // since when spares have stood in for seats, with none of that stored
 }
@@ -54,9 +63,10 @@ type receivedReport struct {
 }
 
 // note takes in what is known at every decision.
-func (h *history) note(d *draft, backlog bool, now time.Time) {
+func (h *history) note(d *draft, findings vitals.Findings, now time.Time) {
 	if h.began.IsZero() {
 		h.began = now
+		h.narrowSeen = map[int32]time.Time{}
 		if d.Measured {
 			h.collapse(now)
 		}
@@ -64,8 +74,11 @@ func (h *history) note(d *draft, backlog bool, now time.Time) {
 			h.backlogSeen = now
 		}
 	}
-	if backlog {
+	if findings.Backlog {
 		h.backlogSeen = now
+	}
+	for _, id := range findings.Narrow {
+		h.narrowSeen[id] = now
 	}
 	switch {
 	case d.replaced == 0:
@@ -88,7 +101,15 @@ func (h *history) stalled(now time.Time) bool {
 func (h *history) sample(d *draft, reports []receivedReport, now time.Time) {
 	var fresh []receivedReport
 	var events, starved, missing float64
+	backlog, anyNarrow := now.Sub(h.backlogSeen) < samplePeriod, false
 	for _, r := range reports {
+		// Producers also wait for a slow store, catalog or sequencer, which more seats would only burden.
+		// They show as a limit on the seat's requests in flight, or as a backlog of all.
+		othersMayHinder := r.Vitals.Limited || backlog
+		if r.Full && (!othersMayHinder || now.Sub(h.narrowSeen[r.from.ID]) < narrowMemory) {
+			r.Strain = max(r.Strain, 100*fullStrain)
+			anyNarrow = true
+		}
 		rate := r.Traffic.sum()
 		switch {
 		case r.age >= silentAge && isBusy(rate, d.seatEvents()):
@@ -104,15 +125,21 @@ func (h *history) sample(d *draft, reports []receivedReport, now time.Time) {
 	latest := d.loadOf(fresh)
 	h.recent = append(h.recent[max(0, len(h.recent)+1-keptSamples):], latest)
 
-	backlog := now.Sub(h.backlogSeen) < samplePeriod
+	overloaded := slices.ContainsFunc(d.loads(d.weigh(latest)), d.overloads)
+	// A cold cluster has no usual traffic to fall from.
+	released := h.hindered >= hinderedSamples && overloaded && !anyNarrow
+	h.hindered++
+	if !backlog || overloaded {
+		h.hindered = 0
+	}
 	wasAway := !h.sampled.IsZero() && now.Sub(h.sampled) >= silentAge
 	fell := events < stallBelow*h.usual && (backlog || missing > events)
 	h.sampled = now
 	h.events = events
 	switch {
-	case wasAway || fell || starved > events/2:
+	case wasAway || fell || released || starved > events/2:
 		h.collapse(now)
-	case h.stalled(now) && (backlog || slices.ContainsFunc(d.loads(d.weigh(latest)), d.overloads)):
+	case h.stalled(now) && (backlog || overloaded):
 		h.catchingUp = now
 	}
 	if h.stalled(now) {

@@ -54,6 +54,12 @@ func decodeItem(item catalog.Item) (routingItem, error) {
 			return decoded, err
 		}
 		decoded.announcement = &a
+	case strings.HasPrefix(item.Key, stayingPrefix):
+		var a announcement
+		if err := stayingFormat.Unmarshal(item.Value, &a); err != nil {
+			return decoded, err
+		}
+		decoded.announcement = &a
 	}
 	return decoded, nil
 }

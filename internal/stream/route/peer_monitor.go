@@ -69,12 +69,12 @@ func (r *Router) monitorPeers(ctx context.Context) {
 	for ctx.Err() == nil {
 		latest, all := r.news.Load(), r.view.Load().members
 		for w, stop := range watching {
-			if latest.announced[w.Broker] != w.revision || !isPeerMonitor(r.cfg.Self, w.Broker, all) {
+			if latest.leases[w.Broker] != w.revision || !isPeerMonitor(r.cfg.Self, w.Broker, all) {
 				stop()
 				delete(watching, w)
 			}
 		}
-		for b, revision := range latest.announced {
+		for b, revision := range latest.leases {
 			if w := (monitoredPeer{b, revision}); watching[w] == nil && isPeerMonitor(r.cfg.Self, b, all) {
 				ctx, stop := context.WithCancel(ctx)
 				watching[w] = stop
@@ -115,13 +115,13 @@ func (r *Router) takeOut(ctx context.Context, w monitoredPeer) {
 	defer cancel()
 	// The other's announcement is what tells a broker that has been out that it was away: see noteLapse.
 	// So only one that is listed, and knows it, may remove that.
-	own := r.news.Load().announced[r.cfg.Self]
+	own := r.news.Load().leases[r.cfg.Self]
 	if own == 0 {
 		return
 	}
 	key := brokerKey(w.ID)
 	asKnown := []catalog.Cond{catalog.Unchanged(key, w.revision), catalog.Unchanged(brokerKey(r.cfg.Self.ID), own)}
-	if r.commit(ctx, asKnown, catalog.Delete(catalog.Key(key))) == nil {
+	if r.commit(ctx, asKnown, catalog.Delete(catalog.Key(key)), catalog.Delete(catalog.Key(stayingKey(w.ID)))) == nil {
 		r.cfg.Logger.Info("a broker refuses connections; took it out of the routing", "broker", w.ID)
 	}
 }

@@ -22,8 +22,11 @@ type seating struct {
 	// End is the first lane that is newer than the cells.
 	End lane.ID `json:"End,omitempty"`
 	// Measured says that the cut points have followed real traffic, and not only the number of lanes.
-	Measured bool    `json:"Measured,omitempty"`
-	Backlog  backlog `json:"Backlog,omitzero"`
+	Measured bool `json:"Measured,omitempty"`
+	// Sized says that their number has too, beyond keptSeats. Surplus is how many are yet to be merged, in steps.
+	Sized   bool    `json:"Sized,omitempty"`
+	Surplus int     `json:"Surplus,omitempty"`
+	Backlog backlog `json:"Backlog,omitzero"`
 
 	// Quiet has the spares that are fit for a seat, best first, and Noisy the others.
 	Quiet []int32 `json:"Quiet,omitempty"`

@@ -19,7 +19,10 @@ func TestAStrainedSeatsEventsCountForMore(t *testing.T) {
 		var s strain
 		var got int
 		for _, busy := range c.busy {
-			got = s.add(c.load, busy, c.full)
+			var full bool
+			if got, full = s.add(c.load, busy, c.full); full {
+				got = max(got, 100*fullStrain)
+			}
 		}
 		if got != c.want {
 			t.Errorf("%s: the strain is %d%%, want %d%%", name, got, c.want)
