@@ -36,6 +36,8 @@ type condition struct {
 	loadPercent    int // 0 is 100
 	idle           bool
 	strained       bool
+	// It reports that all is well, or that its sequencer is slow to answer.
+	hides, accuses bool
 }
 
 // A fleet is real Meters and a judge, in virtual time. Nothing moves: the findings are only noted.
@@ -117,6 +119,11 @@ func (f *fleet) judge() {
 		f.latest = Judge(reports)
 		for _, finding := range f.latest.Slow {
 			if _, known := f.found[finding.ID]; !known && !f.latest.Backlog {
+				f.found[finding.ID] = finding.Signal
+			}
+		}
+		for _, finding := range f.latest.Sick {
+			if _, known := f.found[finding.ID]; !known {
 				f.found[finding.ID] = finding.Signal
 			}
 		}
@@ -221,6 +228,12 @@ func (b *broker) report() {
 		case <-b.meter.Due():
 		}
 		v := b.meter.Report()
+		if c := b.condition.Load(); c.hides {
+			v = Vitals{Working: v.Working, LoadKB: v.LoadKB}
+		} else if c.accuses {
+			v.Delays = maps.Clone(v.Delays)
+			v.Delays[Network] = Delay{LastingMs: 900, PeakMs: 900}
+		}
 		b.callCatalog()
 		b.f.reports.Add(1)
 		b.f.mu.Lock()

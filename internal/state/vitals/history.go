@@ -85,6 +85,9 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 		v.Full = usedUp && h.recentLoad >= keptLoad*h.usualLoad
 		v.Limited = h.from.Limited != nil && h.from.Limited()
 		v.Clients = h.readClients(now)
+		// When all turn slow, the shorter span shows it first. When they recover, the quickest does.
+		v.QuickestUploadMs = int(h.signals[Upload].quickest(now, callRule.peakSpan).Milliseconds())
+		v.UsualUploadMs = int(h.signals[Upload].within(now, callRule.span).median().Milliseconds())
 	}
 	return &snapshot{Vitals: v, lost: h.lost, busy: h.busy}
 }

@@ -46,6 +46,9 @@ var limits = map[Signal]limit{
 	Clients: {ratio: 2, floor: 100},
 }
 
+// sickLimit is that of Findings.Sick.
+var sickLimit = limit{ratio: 2, floor: 250}
+
 // ownSignals are in the order of blame: a broker that stalls finds all its calls slow too.
 var ownSignals = []Signal{CPU, Stalls, Catalog, Upload, Download}
 
@@ -63,6 +66,9 @@ func Judge(reports []Report) Findings {
 			slow[seat.ID] = finding
 		case needsWitness:
 			found.NeedsWitness = true
+		}
+		if finding, sick := judgeWayToStore(seat, seats); sick {
+			found.Sick = append(found.Sick, finding)
 		}
 	}
 	for _, finding := range judgeLinks(seats, slow) {
@@ -88,7 +94,7 @@ const (
 
 func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 	others := filter(reports, func(r Report) bool {
-		return r.ID != seat.ID && r.Age <= freshFor && (r.Vitals.Working || r.Vitals.Witness)
+		return r.ID != seat.ID && r.isPresent()
 	})
 	if seat.Age > silentAfter {
 		return judgeSilence(seat, others)
@@ -125,6 +131,32 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 		return finding, isSlow
 	}
 	return Finding{}, result
+}
+
+// isPresent reports whether a broker's delays show how things are now, for one that is well.
+func (r Report) isPresent() bool {
+	return r.Age <= freshFor && !r.Avoided && (r.Vitals.Working || r.Vitals.Witness)
+}
+
+// judgeWayToStore finds a seat whose every upload is slow while its peers' mostly are not, unless it is starved or full.
+func judgeWayToStore(seat Report, seats []Report) (_ Finding, sick bool) {
+	own := seat.Vitals
+	// Uploads that hang may be what an outage has left.
+	hanging := own.Delays[Upload].LastingMs >= int(longestCall.Milliseconds())
+	if own.QuickestUploadMs <= sickLimit.floor || !seat.isPresent() || hanging || own.Full || own.Delays[CPU].PeakMs >= limits[CPU].behind {
+		return Finding{}, false
+	}
+	var usuals []int
+	for _, peer := range seats {
+		if peer.ID != seat.ID && peer.isPresent() && seat.hasPeer(peer) && peer.Vitals.UsualUploadMs > 0 {
+			usuals = append(usuals, peer.Vitals.UsualUploadMs)
+		}
+	}
+	if len(usuals) == 0 {
+		return Finding{}, false
+	}
+	usual := lowerThird(usuals)
+	return Finding{ID: seat.ID, Signal: Upload, DelayMs: own.QuickestUploadMs, PeersMs: usual}, own.QuickestUploadMs > sickLimit.beside(usual)
 }
 
 // hasPeer reports whether another broker has enough work for r to be compared with it.
@@ -247,7 +279,7 @@ func (r Report) isDelayed() bool {
 
 func narrowSeats(seats, reports []Report) (narrow []int32) {
 	keepingUp := filter(reports, func(r Report) bool {
-		return r.Age <= freshFor && (r.Vitals.Working || r.Vitals.Witness) && !r.Vitals.Limited && !r.isDelayed()
+		return r.isPresent() && !r.Vitals.Limited && !r.isDelayed()
 	})
 	usual, known := usualPeak(keepingUp, Upload)
 	for _, seat := range seats {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -208,6 +209,56 @@ func TestASeatThatStaysSlowAfterAnOutageIsFound(t *testing.T) {
 		f.afflict(condition{toStore: 600 * ms}, 0, 1)
 		time.Sleep(10 * time.Second)
 		f.wantFound(t, 0, 1, Upload)
+	})
+}
+
+func TestASlowSeatIsFoundThoughOutagesKeepComing(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 3, 2, func(t *testing.T, f *fleet) {
+		hang(&f.storeBack, 3*time.Second)
+		f.afflict(condition{toStore: 800 * ms}, 0, 1)
+		for range 2 {
+			time.Sleep(5 * time.Second)
+			hang(&f.storeBack, 3*time.Second)
+		}
+		time.Sleep(3 * time.Second)
+		f.wantFound(t, 0, 1, Upload)
+	})
+}
+
+func TestAnOverwhelmedSeatKeepsItsWorkAndASickOneBesideItDoesNot(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 12, 2, func(t *testing.T, f *fleet) {
+		f.afflict(condition{encode: 300 * ms}, 0, 12)
+		f.afflict(condition{toStore: 500 * ms, toCatalog: 300 * ms, encode: 300 * ms, pause: 100 * ms, between: 100 * ms}, 0, 2)
+		f.afflict(condition{toStore: 500 * ms}, 2, 4)
+		time.Sleep(14 * time.Second)
+		if f.wantFound(t, 2, 4, Upload); !f.findings().Backlog {
+			t.Error("there is no backlog")
+		}
+	})
+}
+
+func TestASequencerThatHidesItsDelayIsOutvotedAndOneAccuserConvictsNoOther(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 12, 2, func(t *testing.T, f *fleet) {
+		f.afflict(condition{toStore: 400 * ms, toPeers: 200 * ms, hides: true}, 3, 4)
+		f.afflict(condition{accuses: true}, 2, 3) // it blames its own link
+		time.Sleep(inTime)
+		f.wantFound(t, 2, 4, Network)
+	})
+}
+
+func TestAMateThatHidesItsDelayIsFound(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
+		f.afflict(condition{toStore: 400 * ms, toPeers: 200 * ms, hides: true}, 1, 2)
+		time.Sleep(6 * time.Second)
+		var verdict error
+		if slow := f.findings().Slow; len(slow) != 1 || slow[0].ID != 1 {
+			verdict = fmt.Errorf("found %v", slow)
+		}
+		knownbug.Shows(t, verdict)
 	})
 }
 

@@ -79,6 +79,23 @@ func (s series) mean() time.Duration {
 	return sum / time.Duration(max(len(s), 1))
 }
 
+// quickest returns the lowest reading, if the readings go back for nearly all of span.
+func (s series) quickest(now time.Time, span time.Duration) time.Duration {
+	s = s.within(now, span)
+	if len(s) == 0 || now.Sub(s[0].at) < span-span/8 {
+		return 0
+	}
+	return s.highest(len(s))
+}
+
+// median returns zero if there are too few readings to tell.
+func (s series) median() time.Duration {
+	if len(s) < callRule.fewest {
+		return 0
+	}
+	return s.highest(len(s)/2 + 1)
+}
+
 // delay is not known without a recent reading.
 func (s series) delay(now time.Time, r rule) (_ Delay, known bool) {
 	count := max(r.fewest, len(s.within(now, r.least)))

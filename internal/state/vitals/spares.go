@@ -34,7 +34,8 @@ func rankSpares(reports []Report, slow map[int32]Finding) (spares []Spare) {
 	}
 
 	noisyFrom := lowerThird(grades) + noisyGrades
-	noisy := func(r Report) bool { return r.Vitals.Noise >= noisyFrom }
+	seats := filter(reports, func(r Report) bool { return r.Seat && r.isPresent() })
+	noisy := func(r Report) bool { return r.Vitals.Noise >= noisyFrom || r.Avoided && !hasRecovered(r, seats) }
 	idle := filter(reports, func(r Report) bool { return !r.Seat })
 	slices.SortFunc(idle, func(a, b Report) int {
 		ma, mb := machines[a.Machine], machines[b.Machine]
@@ -51,6 +52,18 @@ func rankSpares(reports []Report, slow map[int32]Finding) (spares []Spare) {
 		spares = append(spares, Spare{ID: r.ID, Noisy: noisy(r)})
 	}
 	return spares
+}
+
+// hasRecovered reports whether an avoided broker's last calls as a witness were about as quick as the seats'.
+func hasRecovered(r Report, seats []Report) bool {
+	for _, signal := range []Signal{Upload, Catalog} {
+		own, measured := r.Vitals.Delays[signal]
+		usual, known := usualPeak(seats, signal)
+		if known && (signal == Upload && !measured || own.PeakMs > limits[signal].beside(usual)) {
+			return false
+		}
+	}
+	return true
 }
 
 func falseFirst(a, b bool) int {

@@ -36,6 +36,10 @@ type Vitals struct {
 
 	// Delays has those that it has lately been able to measure.
 	Delays map[Signal]Delay `json:"delays,omitempty"`
+	// QuickestUploadMs is its quickest upload of the last eight seconds, and UsualUploadMs the median of fewer.
+	// Outages of the store hide a bad way to it from the Delays, but not from these. Each is zero if it is not known.
+	QuickestUploadMs int `json:"quickest_upload_ms,omitempty"`
+	UsualUploadMs    int `json:"usual_upload_ms,omitempty"`
 	// Clients has the round trips to a few of its clients, by host.
 	Clients map[string]Delay `json:"clients,omitempty"`
 }
@@ -86,6 +90,8 @@ type Report struct {
 type Findings struct {
 	// Slow has the seats that should be replaced, the worst first.
 	Slow []Finding
+	// Sick has those whose way to the store has been far worse than their peers' for long. No backlog explains that.
+	Sick []Finding
 	// Backlog says that most seats are behind, so that a move would only add to their work.
 	Backlog bool
 	// NeedsWitness says that a seat may be slow, and no other has the work to be compared with.
@@ -114,6 +120,7 @@ func (f Finding) Reason() string {
 // A Spare is a broker that could take a seat.
 type Spare struct {
 	ID int32
-	// Noisy says that it is so much less quiet than others that it would be slow too.
+	// Noisy says that it is so much less quiet than others that it would be slow too. One
+	// that is Avoided must also have shown, as a witness, that its calls are as quick as the seats'.
 	Noisy bool
 }

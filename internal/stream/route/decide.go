@@ -46,11 +46,10 @@ type observation struct {
 	now    time.Time
 	stored seating
 	fitted *draft // stored, fitted to the brokers and topics
-	// running counts the brokers, with those that are left out, and unchanged says for how long none has come or gone.
-	running   int
+	// reports has one for each broker, with those that are left out, and unchanged says for how long none has come or gone.
+	reports   []receivedReport
 	unchanged time.Duration
 	findings  vitals.Findings
-	reports   []receivedReport
 	history   *history
 }
 

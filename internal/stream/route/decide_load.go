@@ -46,16 +46,6 @@ func (d *draft) meanLoad(loads weights) float64 {
 	return loads.of(stretch{0, len(loads)}) / d.seatEvents() / float64(max(len(loads), 1))
 }
 
-// swapEchoes reports whether the last few samples show a swap more than they show the demand.
-func (d *draft) swapEchoes(now time.Time) bool {
-	for _, slow := range d.Slow {
-		if slow.Since.within(swapEcho, now) {
-			return true
-		}
-	}
-	return false
-}
-
 // evenOutFirst follows the first real traffic. Until then cells have equal numbers of lanes, whose loads may differ tenfold.
 func (d *draft) evenOutFirst(o observation) []string {
 	if d.Measured {
@@ -63,7 +53,7 @@ func (d *draft) evenOutFirst(o observation) []string {
 	}
 	w, loads := o.history.lasting(d, firstSamples)
 	longerWeights, longer := o.history.lasting(d, keptSamples)
-	if d.swapEchoes(o.now) {
+	if d.swappedWithin(swapEcho, o.now) {
 		w, loads = longerWeights, longer
 	}
 	// Seats that are behind take what they can, and not what is sent. So they are measured again afterwards.
@@ -90,7 +80,7 @@ func (d *draft) evenOutFirst(o observation) []string {
 
 // awaitsEvening reports whether the first real traffic is too young to show which cells are too small, and not just badly cut.
 func (d *draft) awaitsEvening(o observation) bool {
-	if d.Measured || d.Backlog.lasts() && !d.swapEchoes(o.now) {
+	if d.Measured || d.Backlog.lasts() && !d.swappedWithin(swapEcho, o.now) {
 		return false
 	}
 	_, loads := o.history.lasting(d, firstSamples)

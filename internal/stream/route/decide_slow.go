@@ -29,15 +29,20 @@ const (
 
 // swapSlow leaves out the slow seats' brokers, worst first, as far as the budgets allow. Spares take their seats.
 func (d *draft) swapSlow(o observation) (moves []string) {
-	if d.Backlog.lasts() || len(o.findings.Slow) == 0 {
+	found := slices.Concat(o.findings.Slow, o.findings.Sick)
+	if d.Backlog.lasts() {
+		// Outages that keep coming are one long backlog, and must not keep a sick seat for ever.
+		found = o.findings.Sick[:min(1, len(o.findings.Sick))]
+	}
+	if len(found) == 0 || d.Backlog.lasts() && d.swappedWithin(swapPeriod, o.now) {
 		return nil
 	}
 	seated := d.seated()
 	clusterSwaps := max(cellSwaps, len(seated)/seatsPerSwap)
 	paid := map[int]bool{} // the slow seats of one cell move together, as one swap
-	for _, finding := range o.findings.Slow {
+	for _, finding := range found {
 		i, has := seated[finding.ID]
-		if !has || len(d.leftOut()) >= mostSlow(o.running) {
+		if !has || d.countLeftOut(o) >= mostSlow(len(o.reports)) {
 			continue
 		}
 		at, _ := slices.BinarySearchFunc(d.brokers, finding.ID, compareID)
@@ -53,12 +58,31 @@ func (d *draft) swapSlow(o observation) (moves []string) {
 		}
 		d.Swaps = clusterBudget
 		d.rest(i, i+1, o.now) // what its producers have held back is no surge
-		d.passSequencing(i, slow, o.findings.Slow)
+		d.passSequencing(i, slow, found)
 		d.leaveOut(slow, finding, o)
 		delete(seated, slow.ID)
 		moves = append(moves, moveSwap)
 	}
 	return moves
+}
+
+func (d *draft) swappedWithin(span time.Duration, now time.Time) bool {
+	for _, slow := range d.Slow {
+		if slow.Since.within(span, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// countLeftOut counts only the slow brokers that run.
+func (d *draft) countLeftOut(o observation) (n int) {
+	for _, r := range o.reports {
+		if slow, remembered := d.Slow[r.from.ID]; remembered && !slow.Back {
+			n++
+		}
+	}
+	return n
 }
 
 // isBetterWithout reports whether the lanes of a slow seat have a better place to go.
@@ -95,15 +119,15 @@ func (d *draft) leaveOut(slow Broker, finding vitals.Finding, o observation) {
 	d.fillSeats()
 }
 
-// takeBack makes spares again of the brokers that have been left out for long enough, and are quiet.
+// takeBack makes spares again of the brokers that have been left out for long enough, and have shown that they are well.
 func (d *draft) takeBack(o observation) {
 	for id, slow := range d.Slow {
 		out := min(shortestOut<<(2*(min(max(slow.Strikes, 1), mostStrikes)-1)), longestOut)
-		noisy := slices.ContainsFunc(o.findings.Spares, func(s vitals.Spare) bool { return s.ID == id && s.Noisy })
-		switch {
-		case slow.Back && !slow.Since.within(strikeMemory, o.now):
+		at := slices.IndexFunc(o.findings.Spares, func(s vitals.Spare) bool { return s.ID == id })
+		switch absent := at < 0; {
+		case (slow.Back || absent) && !slow.Since.within(strikeMemory, o.now):
 			delete(d.Slow, id)
-		case !slow.Since.within(out, o.now) && !noisy:
+		case !slow.Since.within(out, o.now) && !absent && !o.findings.Spares[at].Noisy:
 			slow.Back = true
 			d.Slow[id] = slow
 		}

@@ -310,6 +310,57 @@ func TestOnlyTheSlowestThirdStaysOutWhenHealthyBrokersDie(t *testing.T) {
 	}
 }
 
+func TestABrokerWithABadWayToTheStoreStaysOutUntilThatIsQuickAgain(t *testing.T) {
+	t.Parallel()
+	f := newWarmFleet(t, threeZones...)
+	sick := f.seat(3, "a")
+	f.sick = func(b Broker) bool { return b == sick }
+	if f.run(fleetPeak, 2*time.Minute); !f.view.avoids(sick.ID) {
+		t.Error("it is in the routing")
+	}
+	f.sick = nobody
+	if f.run(fleetPeak, 10*time.Second); f.view.avoids(sick.ID) {
+		t.Error("it is left out though it has recovered")
+	}
+}
+
+func TestAVerdictOutlastsAnAbsenceAndAChangeOfJudge(t *testing.T) {
+	t.Parallel()
+	f := newFleetOf(t, fleetBrokers(6, []string{anyZone}), SeatEvents, anyZone)
+	everybody, sick := f.running, f.seat(3, anyZone)
+	f.sick = func(b Broker) bool { return b == sick }
+	f.run(60_000, 3*time.Second)
+	f.setRunning(f.without(f.sick))
+	f.deciders = nil
+	f.run(60_000, time.Minute)
+	if f.setRunning(everybody); !f.view.avoids(sick.ID) {
+		t.Error("it has come back into the routing")
+	}
+	f.setRunning(f.without(f.sick))
+	f.now = f.now.Add(strikeMemory)
+	if f.run(60_000, time.Minute); len(f.view.seating.Slow) > 0 {
+		t.Errorf("a broker that is long gone is remembered: %v", f.view.seating.Slow)
+	}
+}
+
+func TestInABacklogOnlySickSeatsAreSwappedAndOneAtATime(t *testing.T) {
+	t.Parallel()
+	f := newWarmFleet(t, threeZones...)
+	f.storeTakes = 0.8 * fleetPeak
+	f.run(fleetPeak, 3*time.Second)
+	sick := []Broker{f.seat(3, "a"), f.seat(7, "b")}
+	f.sick = func(b Broker) bool { return slices.Contains(sick, b) }
+	f.slow = machineOf(f.seat(5, "c"))
+	for _, want := range []int{1, 1, 0} {
+		if moves := f.run(fleetPeak, 25*time.Second); moves != want || !f.view.seating.Backlog.lasts() {
+			t.Errorf("the moves were %v, want %d swaps in a backlog", f.moves, want)
+		}
+	}
+	if f.table.Writes(sick[0].ID) || f.table.Writes(sick[1].ID) {
+		t.Error("a sick broker has its seat")
+	}
+}
+
 func TestNoSeatMovesToASpareThatIsAsSlow(t *testing.T) {
 	t.Parallel()
 	f := newWarmFleet(t, threeZones...)

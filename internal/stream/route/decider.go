@@ -199,7 +199,7 @@ func (d *decider) next(t *Table, reports []receivedReport, findings vitals.Findi
 		d.nextSample = now.Add(untilTick(now, sampleOffset))
 	}
 	return decide(observation{
-		now: now, stored: t.from.seating, fitted: t.cells, running: len(reports),
+		now: now, stored: t.from.seating, fitted: t.cells,
 		unchanged: now.Sub(t.from.since), findings: findings, reports: reports, history: &d.history,
 	})
 }
