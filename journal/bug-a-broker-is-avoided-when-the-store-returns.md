@@ -1,5 +1,7 @@
 # A healthy broker was avoided when the store came back
 
+Probe rounds and the tests named here are gone. [Vitals](vitals.md#the-old-tests-and-what-holds-their-promises) names their successors.
+
 **How it showed.** `TestNoBrokerLeavesWhenTheStoreIsDownForAll` failed once on a starved machine. Three seconds after the store had returned, a broker was avoided for it (1021 ms against 376 ms),
 and it closed the connection of the test's reader. An independent tester asked whether that verdict was right. One such run cannot tell, but the bug needs no starved machine:
 among three equal monitors in virtual time, a store that hung for all got one of them avoided in 15 of 100 runs if the calls that hung were lost, and in 1 of 100 if they went on afterwards. That breaks promise 110.

@@ -1,5 +1,7 @@
 # A healthy node was avoided for its last report
 
+Probe rounds and the tests named here are gone. [Vitals](vitals.md#the-old-tests-and-what-holds-their-promises) names their successors.
+
 **Found by** `TestHealthChecksOf240OverloadedNodesStayAFewPercentOfTheirWork`, which failed in about one run of 80. A node was avoided for 412 ms against its peers' 86, two seconds after the store had recovered for all.
 
 **The cause.** A node stops reporting when its suspicion runs out, but its last report counted for 2.5 s more. If the store recovered just then, that report was set against the panel's new ones for longer than a verdict takes.

@@ -1,5 +1,7 @@
 # The planner moved lanes onto a sick writer
 
+The planner and the tests named here are gone. [Cells](cells.md#where-the-planners-tests-went) names their successors.
+
 **How it showed.** Among 200 simulated brokers, one writer's traffic fell to a fifth, as when its network fails. It had 42 lanes, and ten seconds later 68.
 In a second case a writer that was on its way back, and allowed a quarter of a share, got 84 of a dead writer's 136 lanes.
 

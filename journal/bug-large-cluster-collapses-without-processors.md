@@ -1,6 +1,6 @@
 # A cluster that ran out of processors kept itself overloaded
 
-[Cells](cells.md) have since replaced the starved keys and the second lease, and their tests.
+With [cells](cells.md), the stored backlog has replaced the count of starved keys. The second lease is in `route/staying.go`.
 
 **Found by** [the test of the whole fleet](fleet-on-one-machine.md). A tenth of it shows the same: `TestOverloadKeepsItsGoodput` with `-brokers 20`, on four cores. After the surge, less got through with every minute.
 
@@ -12,7 +12,7 @@
 - Tables lagged, so union reads folded ever longer tails: up to a sixth of the brokers' time.
 - A broker whose consumers had fallen behind began up to 512 plans. They timed out after 15 s and were begun again, and its commits took 2 to 6 s.
 
-**Fix.** No broker can tell its own sickness from everybody's overload, so each announces when it waits for processors (`route/overload.go`).
+**Fix.** No broker can tell its own sickness from everybody's overload, so each announces when it waits for processors.
 While over 40% do, and at least eight, a starved broker is not judged, keeps a second lease of 10 s, makes 24 plans at once, and folds no large tail that is older than 30 s. Lanes move only to recruit spares.
 
 Thousands of events acknowledged a second, in half minutes. The surge doubles the rate, mostly in the second and third. Each row is one run, on a machine with a load of 70 to 150, so only large differences count.
@@ -39,7 +39,7 @@ Holding tails back only at brokers with backpressure sent the parts to the other
 With `-brokers 100` on 32 nearly quiet cores, `TestOverloadKeepsItsGoodput` and `TestStalledNodesSetOffNoStorm` each passed their one run. That shows that the rule does no harm there, and not that it helps:
 the fleet carried 249,106 of the surge's 250,000 events/s, with a p99 of 617 ms over the run, so it was never overloaded.
 
-**Tests.** `TestALateRenewalTakesABrokerOutUnlessManyAreStarved`, `TestNoLaneMovesForBalanceUntilAnOverloadIsOver`, `TestAnOverwhelmedNodeKeepsItsWorkAndASickOneBesideItDoesNot`,
+**Tests.** `TestALateRenewalTakesABrokerOutUnlessManyAreStarved`, `TestNothingMovesInABacklogAndNothingIsLearnedFromIt`, `TestAnOverwhelmedSeatKeepsItsWorkAndASickOneBesideItDoesNot`,
 `TestOnlyALargeTailWaitsForAnOverloadToEnd` and `TestAnOverloadedBrokerMakesFewPlansAtOnceAndGoesOnToTheNext`.
 
 **What the fix broke.** Both new keys first held a plain announcement. Independent testing saw earlier builds of level 5 list a starved broker twice, which stopped Java producers. They now have a tag of their own, which those builds ignore.

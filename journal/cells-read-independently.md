@@ -66,4 +66,4 @@ It found no path that loses an acknowledged event, or shows one before its commi
 ## Since then
 
 Item 1 is restored, item 3 fixed with a test, and the changelog of item 9 mended. Of item 2, the race of the cut with a first Produce is fixed, with a unit test.
-No end-to-end test takes a producer without idempotence across a swap, and one that hangs up on the unlisted broker may write twice. The rest is open.
+The rest of item 2 [was a bug](bug-a-swap-doubles-events.md), whose test covers item 6 too. For items 4 and 5, see [moves that feed themselves](moves-that-feed-themselves.md).

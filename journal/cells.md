@@ -75,4 +75,4 @@ The first nine rows run 200 brokers with their reports, `vitals.Judge` and two d
 | All can write | `TestAllBrokersCanWriteWithTopicsTogether` | `TestWithFewerBrokersThanSeatsAllShareTheLoad` |
 | Real routers agree | `TestABrokerWithAHotLaneShedsItsOthers` | `TestRoutersAgreeOnASplitThatIsMadeOnce` |
 | Any stored value | `FuzzAnyPlanGivesEachLaneALiveBroker` | `FuzzAnyCellsGiveEachLaneALiveBroker` |
-| Given up on purpose | Two machines for a busy topic, steps, learned capacity, partial shares, the second lease | |
+| Given up on purpose | Two machines for a busy topic, learned capacity, partial shares. Steps and the second lease [came back](moves-that-feed-themselves.md) | |

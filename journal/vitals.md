@@ -75,7 +75,7 @@ All but the last two were found by real Meters in virtual time.
 
 ## What is weaker than before
 
-- While the store has an outage every few seconds, no seat is found slow. The old rounds did find one. Now nothing moves in a backlog, by design.
+- While the store has an outage every few seconds, only a seat whose uploads are all far slower than its peers' is found.
 - A spare with a bad path to the store is found only once it has a seat, unless a seat on its machine was found first.
 - A broker is believed about itself. The old pings found one that hid its delay.
 - A seat and its only mate, with a slow link between them and nothing else wrong, convict nobody.
@@ -95,5 +95,5 @@ All but the last two were found by real Meters in virtual time.
 | `AnIdleBrokerGoesWithItsMachine` | `SparesAreRankedByTheirMachinesToo`, `StalledSparesComeLastByTheTimeThatASeatIsFound` |
 | `ANodeIsStarvedByLastingStallsAndNotByOnePause` | `ABrokerIsStarvedByLastingStallsAndNotByOnePause` |
 | `AtMostAThirdIsAvoided…`, `AFlappingBrokerCausesFewMoves`, `ARecoveredBrokerReturnsGradually`, `ARecoveredMachineReturns`, `ASuccessorIsGivenTimeToCatchUp` | In `stream/route`, `WithoutASpareASlowBrokerIsLeftOutForLongerEachTimeAndAThirdAtMost` and `SwapsAreBounded`. In `test/slowparts`, `AStallingSeatLosesItsWorkUntilItRecovers`. A broker returns as a spare, so there are no steps |
-| `LiarsAmong200`, `LiarsAreOutvoted` | Half: one mate cannot convict its sequencer (`FaultsThatOnlyPeersShow…`) |
-| `ASlowNodeIsAvoidedThoughOutagesKeepComing` | None: see above |
+| `LiarsAmong200`, `LiarsAreOutvoted` | `ASequencerThatHidesItsDelayIsOutvoted…`. A mate that hides is a known issue (`AMateThatHidesItsDelayIsFound`) |
+| `ASlowNodeIsAvoidedThoughOutagesKeepComing` | `ASlowSeatIsFoundThoughOutagesKeepComing`, with the same times. See [moves that feed themselves](moves-that-feed-themselves.md) |

@@ -24,6 +24,13 @@ func (m *Meter) TimeWork(bytes int, waited time.Duration) (done func()) {
 // RoundTrip takes the time of a ping to a sequencer.
 func (m *Meter) RoundTrip(took time.Duration) { m.trips.add(took) }
 
+// Delivered takes the age of the oldest event in a reply to a consumer that is not replaying.
+func (m *Meter) Delivered(age time.Duration) {
+	for oldest := m.oldest.Load(); int64(age) > oldest && !m.oldest.CompareAndSwap(oldest, int64(age)); {
+		oldest = m.oldest.Load()
+	}
+}
+
 // TimeCatalog is for cluster.StartConfig.TimeCall.
 func (m *Meter) TimeCatalog() (done func()) {
 	began := m.catalog.begin()

@@ -36,6 +36,8 @@ type condition struct {
 	loadPercent    int // 0 is 100
 	idle           bool
 	strained       bool
+	stolen         float64       // in slices too fine to delay a timer
+	lag            time.Duration // of one consumer
 	// It reports that all is well, or that its sequencer is slow to answer.
 	hides, accuses bool
 }
@@ -170,8 +172,9 @@ func (b *broker) start() {
 	b.f.tasks.Go(func() {
 		_ = backoff.Sleep(b.f.ctx, b.upTo(time.Second))
 		b.meter.Run(b.f.ctx, Sources{
-			Store:    store{broker: b},
-			Strained: func() bool { return b.condition.Load().strained },
+			Store:      store{broker: b},
+			Processors: func() (busy, stolen float64) { return 0, b.condition.Load().stolen },
+			Strained:   func() bool { return b.condition.Load().strained },
 			Clients: func() map[string]time.Duration {
 				return map[string]time.Duration{"near": ms + b.condition.Load().toClients, "far": 300*ms + b.condition.Load().toClients}
 			},
@@ -252,6 +255,7 @@ func (b *broker) write() {
 		if c.idle {
 			continue
 		}
+		b.meter.Delivered(150*ms + c.lag)
 		b.f.tasks.Go(func() { _, _ = timed.Get(b.f.ctx, segment.Folder+"theirs", objstore.Whole) })
 		b.f.tasks.Go(func() {
 			bytes := flushBytes

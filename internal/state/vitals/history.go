@@ -21,6 +21,9 @@ const (
 	workingLooks = 2
 	workingSpan  = 3 * time.Second
 
+	// newcomerTime is how long a new seat may need for its clients' backlog.
+	newcomerTime = 8 * time.Second
+
 	recentLoadTime, usualLoadTime = 500 * time.Millisecond, 20 * time.Second
 	// A seat that has fallen sick is short of something too, but keeps less than keptLoad of its usual load.
 	keptLoad = 0.6
@@ -52,6 +55,8 @@ type history struct {
 	busy, stolen          float64
 	processorsAt          time.Time
 
+	workingSince time.Time // in its present seat; zero if it has none, or has had no traffic
+
 	noise   int
 	noiseAt time.Time // when it last was that noisy
 }
@@ -79,7 +84,14 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 		delay.PeakMs = max(delay.PeakMs, int(stuck.Milliseconds()))
 		v.Delays[Catalog] = delay
 	}
+	switch {
+	case !h.seated.Load():
+		h.workingSince = time.Time{}
+	case v.Working && h.workingSince.IsZero():
+		h.workingSince = now
+	}
 	if v.Working {
+		v.Newcomer = now.Sub(h.workingSince) < newcomerTime
 		usedUp := h.busy >= fullBusy || h.from.Strained != nil && h.from.Strained()
 		v.LoadKB = int(h.recentLoad / 1000)
 		v.Full = usedUp && h.recentLoad >= keptLoad*h.usualLoad
@@ -105,6 +117,9 @@ func (h *history) readSignals(now time.Time, s stalls) {
 	downloaded := h.readStore(Download, now, h.downloads.lap(now), hungDownloads)
 	if uploaded || downloaded {
 		h.traffic = h.traffic.with(now, 0)
+	}
+	if oldest := h.oldest.Swap(0); oldest > 0 {
+		h.add(Lag, now, time.Duration(oldest))
 	}
 	calls := h.catalog.lap(now)
 	h.catalogStuck = h.catalogStuck.with(now, calls.stuck)

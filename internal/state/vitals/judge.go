@@ -44,6 +44,7 @@ var limits = map[Signal]limit{
 	Network:  {ratio: 3, floor: 80},
 	// The floor is above a delayed acknowledgement, which the kernel counts in a round trip.
 	Clients: {ratio: 2, floor: 100},
+	Lag:     {ratio: 1, floor: 700},
 }
 
 // sickLimit is that of Findings.Sick.
@@ -108,6 +109,9 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 	if usual, _ := usualPeak(others, CPU); usual >= limits[CPU].behind {
 		return Finding{}, isWell
 	}
+	if seat.Vitals.Newcomer {
+		return judgeNewcomer(seat, others)
+	}
 	result := isWell
 	for _, signal := range ownSignals {
 		own, limit := seat.Vitals.Delays[signal].LastingMs, limits[signal]
@@ -130,7 +134,39 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 	if finding, slow := judgeClients(seat, peers); slow {
 		return finding, isSlow
 	}
+	if finding, slow := judgeLag(seat, others); slow {
+		return finding, isSlow
+	}
 	return Finding{}, result
+}
+
+// judgeNewcomer goes by stalls alone. A backlog makes all its work slow, and would do the same to each successor.
+func judgeNewcomer(seat Report, others []Report) (Finding, outcome) {
+	own := seat.Vitals.Delays[Stalls].LastingMs
+	usual, known := usualPeak(others, Stalls)
+	switch {
+	case !known && own >= limits[Stalls].alone:
+		return Finding{}, needsWitness
+	case known && own > limits[Stalls].beside(usual):
+		return Finding{ID: seat.ID, Signal: Stalls, DelayMs: own, PeersMs: usual}, isSlow
+	}
+	return Finding{}, isWell
+}
+
+// judgeLag finds a seat whose consumers fall behind while its machine is noisy. Either alone proves nothing: a
+// consumer may be slow itself, and CPU that is stolen in fine slices delays no timer, though it may choke the network.
+func judgeLag(seat Report, others []Report) (_ Finding, slow bool) {
+	own := seat.Vitals.Delays[Lag].LastingMs
+	if own <= limits[Lag].floor || seat.Vitals.Noise < noisyGrades || seat.Vitals.Full || len(others) == 0 {
+		return Finding{}, false
+	}
+	var grades []int
+	for _, other := range others {
+		grades = append(grades, other.Vitals.Noise)
+	}
+	usual, _ := usualPeak(others, Lag)
+	slow = seat.Vitals.Noise > lowerThird(grades) && own > limits[Lag].beside(usual)
+	return Finding{ID: seat.ID, Signal: Lag, DelayMs: own, PeersMs: usual}, slow
 }
 
 // isPresent reports whether a broker's delays show how things are now, for one that is well.
@@ -143,7 +179,7 @@ func judgeWayToStore(seat Report, seats []Report) (_ Finding, sick bool) {
 	own := seat.Vitals
 	// Uploads that hang may be what an outage has left.
 	hanging := own.Delays[Upload].LastingMs >= int(longestCall.Milliseconds())
-	if own.QuickestUploadMs <= sickLimit.floor || !seat.isPresent() || hanging || own.Full || own.Delays[CPU].PeakMs >= limits[CPU].behind {
+	if own.QuickestUploadMs <= sickLimit.floor || !seat.isPresent() || hanging || own.Full || own.Newcomer || own.Delays[CPU].PeakMs >= limits[CPU].behind {
 		return Finding{}, false
 	}
 	var usuals []int
@@ -218,7 +254,7 @@ func judgeLinks(seats []Report, slow map[int32]Finding) (found []Finding) {
 	unfit := map[int32]bool{}
 	for _, r := range seats {
 		_, isSlow := slow[r.ID]
-		unfit[r.ID] = isSlow || r.Age > freshFor || r.Vitals.Delays[Stalls].PeakMs > limits[Stalls].floor
+		unfit[r.ID] = isSlow || r.Age > freshFor || r.Vitals.Newcomer || r.Vitals.Delays[Stalls].PeakMs > limits[Stalls].floor
 	}
 	observers := filter(seats, func(r Report) bool {
 		_, measured := r.Vitals.Delays[Network]

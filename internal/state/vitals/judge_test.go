@@ -212,6 +212,37 @@ func TestASeatThatStaysSlowAfterAnOutageIsFound(t *testing.T) {
 	})
 }
 
+func TestASeatIsFoundIfItsConsumersLagWhileItsCPUIsStolenAndNotForEitherAlone(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
+		f.afflict(condition{stolen: 0.05}, 0, 8)
+		f.afflict(condition{stolen: 0.45}, 0, 1)
+		f.afflict(condition{stolen: 0.45, lag: 2 * time.Second}, 1, 2)
+		f.afflict(condition{stolen: 0.05, lag: 5 * time.Second}, 2, 3)
+		time.Sleep(inTime)
+		f.wantFound(t, 1, 2, Lag)
+		time.Sleep(20 * time.Second)
+		f.wantFound(t, 1, 2, Lag)
+	})
+}
+
+func TestASuccessorIsGivenTimeToCatchUpUnlessItStalls(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
+		for _, seated := range []bool{false, true} {
+			f.brokers[0].meter.SetSeated(seated)
+			f.brokers[1].meter.SetSeated(seated)
+			time.Sleep(500 * ms)
+		}
+		f.afflict(halfStopped, 0, 1)
+		f.afflict(condition{encode: 400 * ms, toStore: 200 * ms, fromStore: 300 * ms}, 1, 2)
+		time.Sleep(inTime)
+		f.wantFound(t, 0, 1, Stalls)
+		time.Sleep(newcomerTime)
+		f.wantFound(t, 0, 2, Stalls, CPU)
+	})
+}
+
 func TestASlowSeatIsFoundThoughOutagesKeepComing(t *testing.T) {
 	t.Parallel()
 	withFleet(t, 3, 2, func(t *testing.T, f *fleet) {

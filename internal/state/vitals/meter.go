@@ -41,6 +41,7 @@ type Sources struct {
 type Meter struct {
 	work, uploads, downloads, catalog, trips stopwatch
 	written                                  atomic.Int64 // bytes, since the last look
+	oldest                                   atomic.Int64 // see Delivered
 
 	seated atomic.Bool
 	// A witness reports all the while that it is measuring, but is believed only once it is witnessing.

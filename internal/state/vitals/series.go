@@ -27,7 +27,7 @@ var (
 
 func ruleOf(signal Signal) rule {
 	switch signal {
-	case CPU, Stalls:
+	case CPU, Stalls, Lag: // a consumer that is behind gets few replies, among the others' many
 		return stallRule
 	case Catalog:
 		return catalogRule

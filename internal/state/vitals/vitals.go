@@ -31,6 +31,8 @@ type Vitals struct {
 	Full bool `json:"full,omitempty"`
 	// Limited says that it holds its producers back.
 	Limited bool `json:"limited,omitempty"`
+	// Newcomer says that it has only just begun to work in its seat, and may be taking all that its clients had held back.
+	Newcomer bool `json:"newcomer,omitempty"`
 	// Noise grades its late timers and stolen CPU. 0 is quiet, and each grade is twice the one before.
 	Noise int `json:"noise,omitempty"`
 
@@ -60,6 +62,8 @@ const (
 	Network Signal = "network"
 	// Clients is a round trip of Vitals.Clients.
 	Clients Signal = "clients"
+	// Lag is the age of the oldest events that it hands to consumers who are not replaying.
+	Lag Signal = "consumers"
 	// Silent is the age of a working seat's last report.
 	Silent Signal = "silent"
 )

@@ -1,0 +1,30 @@
+# Moves that feed themselves, and seats that stayed too long
+
+**The problem.** [At the peak](cells-at-the-peak.md), 13 cells became 20 in backlogs that more seats could not cure. On one overloaded machine, seats were replaced every few seconds.
+A later run on 141 machines, with a median of 5% stolen, had a p99 of 3.9 s beside a p50 of 390 ms. Its logs showed two more cases:
+
+- **A chain of swaps.** One seat went through four brokers in five seconds, and its cell was then split in three. The third was on a quiet machine. It had read 230 MB of its clients' backlog, so its encoding waited for 440 ms, while its timers showed 20.
+- **Seats that stayed.** Five seats' machines lost 30 to 50% of their CPU for 20 to 40 s, with a `cpu` delay of 6 to 13 ms. Acknowledgements were on time. Three processes of consumers fell up to 19 s behind at just those times.
+  Fine slices of stolen time delay no timer, but these machines' network runs on their own cores. That these were the same seats is inferred from the times, and not shown.
+
+## Decisions
+
+Unless a run is named, the evidence is the simulation of 200 brokers in `stream/route`, or real Meters in virtual time.
+
+| Question | Options, and what we chose |
+|---|---|
+| A successor with a backlog | Comparing loads does not spare it, since a backlog is read before it is counted. **For 8 s only its stalls count,** and its cell is not split for 10. A bad link on a new seat is found that much later |
+| Stolen CPU | Alone it would have moved about ten seats a minute, most of them harmless. Consumers' lag alone would let one slow application move a seat for ever. **Both together,** so the seat stops on the first quiet machine |
+| Producers wait: split? | Trying one round and watching the traffic had allowed 13 cells to become 26 on a slow store. Trying one cell misleads, since two seats get two shares of a shared limit. **Waiting counts only if the seat's uploads are slow beside those of a broker that keeps up.** In a backlog that is the first spare, with three small PUTs in six seconds. 13 cells stay 13 on a slow store or catalog, and narrow links still get help |
+| The catch-up of a cold cluster | It has no usual traffic to fall from. So five seconds of backlog in which all seats had room are a stall too |
+| Swaps in a cold start | They put off the evening out, and the badly cut cells were split meanwhile. Now splits wait for it, and it goes by ten seconds' mean |
+| A missed renewal | Holding the seat for the absent broker is not enough, since it would still close all its connections. **The second lease is back,** for a starved broker in a backlog. Nor is a stand-in stored at once then |
+| Outages that keep coming | They fill the peers' peaks. A seat's quickest upload of 8 s is now also set against their median of 6 s, at twice that plus 250 ms. Such a seat is swapped even in a backlog, one in 30 s, unless it is starved or full. That bends "nothing swaps in a backlog" |
+| Taking a broker back | It was a spare after 15 s, untested. Now it makes a witness's PUTs while it is out, and returns once they are quick. A narrow link still does not show |
+| Steps | Sliding all cut points moves a lane through several cells, and a sweep needs brokers with two ranges: both argued. **Cells with room trade one split for one merge, or shift,** by a tenth of the traffic in 3 s. Overloaded cells are still relieved at once, by whatever share that takes |
+| 200,000 quiet partitions | A seat for each 512 took all 200 brokers. Starting with 39 would leave 4.5M events/s on 60,000 partitions at 115,000 a seat. **So start wide, on up to 60% of the brokers, and give up what ten steady seconds do not need,** in steps. 4.5M keeps its 39 cells and never splits. 300,000 goes from 40 cells to 13 or 14 in under a minute |
+
+## Wrong guesses
+
+- That the successor in the chain was a poor choice of spare. Its host took 2 to 4%.
+- That the broker with the slowest GETs was the seat that stayed. It had been swapped out, and served a replay.
