@@ -10,6 +10,7 @@ import (
 )
 
 func TestCellsThatHaveRoomAreEvenedOutByLittleOfTheTrafficAtATime(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const rate = fleetPeak / 3
 	f := newFleet(t, threeZones...)

@@ -311,6 +311,7 @@ func TestOnlyTheSlowestThirdStaysOutWhenHealthyBrokersDie(t *testing.T) {
 }
 
 func TestABrokerWithABadWayToTheStoreStaysOutUntilThatIsQuickAgain(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newWarmFleet(t, threeZones...)
 	sick := f.seat(3, "a")
@@ -344,6 +345,7 @@ func TestAVerdictOutlastsAnAbsenceAndAChangeOfJudge(t *testing.T) {
 }
 
 func TestInABacklogOnlySickSeatsAreSwappedAndOneAtATime(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newWarmFleet(t, threeZones...)
 	f.storeTakes = 0.8 * fleetPeak
@@ -404,6 +406,7 @@ func TestNothingMovesInABacklogAndNothingIsLearnedFromIt(t *testing.T) {
 }
 
 func TestAColdClusterSplitsNothingForABacklogThatIsNotItsSeatsFault(t *testing.T) {
+	tier.Slow(t)
 	for name, fault := range map[string]func(f *fleet, takes float64){
 		"a slow store":   func(f *fleet, takes float64) { f.storeTakes = takes },
 		"a slow catalog": func(f *fleet, takes float64) { f.catalogTakes = takes },
@@ -429,6 +432,7 @@ func TestAColdClusterSplitsNothingForABacklogThatIsNotItsSeatsFault(t *testing.T
 }
 
 func TestSwapsThatOverlapInAColdStartSplitNothing(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newFleet(t, threeZones...)
 	var sick []Broker
@@ -442,6 +446,7 @@ func TestSwapsThatOverlapInAColdStartSplitNothing(t *testing.T) {
 }
 
 func TestWhatProducersHeldBackAsTheyConnectedAddsNoCell(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newFleet(t, threeZones...)
 	for id := range f.shares {

@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/vitals"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A famine is running brokers with traffic, of which the first few are starved.
@@ -79,6 +80,7 @@ func (f *famine) lapseIsNoticed(t *testing.T) bool {
 }
 
 func TestALateRenewalTakesABrokerOutUnlessManyAreStarved(t *testing.T) {
+	tier.Slow(t)
 	inFamine(t, 12, func(t *testing.T, f *famine) {
 		for _, c := range []struct {
 			starved int32
@@ -104,6 +106,7 @@ func TestAStarvedBrokerThatStopsLeavesAtOnce(t *testing.T) {
 }
 
 func TestASeatThatLapsesInABacklogIsKeptForItsBroker(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newWarmFleet(t, threeZones...)
 	f.starved = true
