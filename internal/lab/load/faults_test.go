@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"strings"
@@ -147,6 +148,30 @@ func TestARunCatchesABrokerThatLies(t *testing.T) {
 				t.Errorf("found only %v", report.ByPromise)
 			}
 		})
+	}
+}
+
+func TestARunThatIsStoppedWithConsumersBehindCallsNothingUnreadable(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	cluster, config := fakeKafka(t, 1)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	config.During = func(traffic context.Context) {
+		cluster.ControlKey(kmsg.Fetch.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+			cluster.KeepControl()
+			return nil, io.EOF, true
+		})
+		<-traffic.Done()
+		stop()
+	}
+	config.OnViolation = func(v verify.Violation) {
+		if v.Promise != verify.ErrorOffset { // see requireClean
+			t.Errorf("%+v", v)
+		}
+	}
+	if _, err := Run(ctx, config); !errors.Is(err, context.Canceled) {
+		t.Errorf("the run ended with %v", err)
 	}
 }
 
