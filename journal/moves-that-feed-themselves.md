@@ -19,7 +19,7 @@ Unless a run is named, the evidence is the simulation of 200 brokers in `stream/
 | The catch-up of a cold cluster | It has no usual traffic to fall from. So five seconds of backlog in which all seats had room are a stall too |
 | Swaps in a cold start | They put off the evening out, and the badly cut cells were split meanwhile. Now splits wait for it, and it goes by ten seconds' mean |
 | A missed renewal | Holding the seat for the absent broker is not enough, since it would still close all its connections. **The second lease is back,** for a starved broker in a backlog. Nor is a stand-in stored at once then |
-| Outages that keep coming | They fill the peers' peaks. A seat's quickest upload of 8 s is now also set against their median of 6 s, at twice that plus 250 ms. Such a seat is swapped even in a backlog, one in 30 s, unless it is starved or full. That bends "nothing swaps in a backlog" |
+| Outages that keep coming | They fill the peers' peaks. A seat's quickest upload of 8 s is now also set against their median of 6 s, at twice that plus 250 ms. Such a seat is swapped even in a backlog, one in 30 s, unless it is starved or full. So is one that keeps being stopped while its peers run: on an overloaded machine, such a seat had stayed for 17 s. That bends "nothing swaps in a backlog" |
 | Taking a broker back | It was a spare after 15 s, untested. Now it makes a witness's PUTs while it is out, and returns once they are quick. A narrow link still does not show |
 | Steps | Sliding all cut points moves a lane through several cells, and a sweep needs brokers with two ranges: both argued. **Cells with room trade one split for one merge, or shift,** by a tenth of the traffic in 3 s. Overloaded cells are still relieved at once, by whatever share that takes |
 | 200,000 quiet partitions | A seat for each 512 took all 200 brokers. Starting with 39 would leave 4.5M events/s on 60,000 partitions at 115,000 a seat. **So start wide, on up to 60% of the brokers, and give up what ten steady seconds do not need,** in steps. 4.5M keeps its 39 cells and never splits. 300,000 goes from 40 cells to 13 or 14 in under a minute |
@@ -28,3 +28,9 @@ Unless a run is named, the evidence is the simulation of 200 brokers in `stream/
 
 - That the successor in the chain was a poor choice of spare. Its host took 2 to 4%.
 - That the broker with the slowest GETs was the seat that stayed. It had been swapped out, and served a replay.
+
+## The events that were called unreadable
+
+A run that reached its deadline went on to its last check, which takes every acknowledged event that no consumer has read yet for lost. It did so against an honest broker too, and now has no verdict
+(`TestARunThatIsStoppedWithConsumersBehindCallsNothingUnreadable`). The first run's data is gone, so that explains its message and does not prove it harmless.
+Run again with these changes, on a machine at a load of 110 to 130, the test was far too late (p99 10.7 s), made seven swaps and two splits in 100 s, caught up, and read all 24 million events.

@@ -17,6 +17,9 @@ const (
 	// A catalog that has held others up for troubledCatalogMs may have held one up for seconds.
 	troubledCatalogMs = 200
 
+	// sickStallsMs is what a process shows that is stopped for about half of the time.
+	sickStallsMs = 100
+
 	// lightLoadKB is too little work to explain a delay.
 	lightLoadKB = 1000
 	// A peer has at least peerShare of a seat's load, or fullPeerShare if the seat is full.
@@ -69,6 +72,8 @@ func Judge(reports []Report) Findings {
 			found.NeedsWitness = true
 		}
 		if finding, sick := judgeWayToStore(seat, seats); sick {
+			found.Sick = append(found.Sick, finding)
+		} else if finding, sick := judgeLongStalls(seat, seats); sick {
 			found.Sick = append(found.Sick, finding)
 		}
 	}
@@ -193,6 +198,16 @@ func judgeWayToStore(seat Report, seats []Report) (_ Finding, sick bool) {
 	}
 	usual := lowerThird(usuals)
 	return Finding{ID: seat.ID, Signal: Upload, DelayMs: own.QuickestUploadMs, PeersMs: usual}, own.QuickestUploadMs > sickLimit.beside(usual)
+}
+
+// judgeLongStalls finds a seat that is stopped for much of the time while its peers run. A seat's own work does not stop it.
+func judgeLongStalls(seat Report, seats []Report) (_ Finding, sick bool) {
+	own := seat.Vitals.Delays[Stalls].LastingMs
+	if own < sickStallsMs || !seat.isPresent() || seat.Vitals.Full {
+		return Finding{}, false
+	}
+	usual, known := usualPeak(filter(seats, func(r Report) bool { return r.ID != seat.ID && r.isPresent() }), Stalls)
+	return Finding{ID: seat.ID, Signal: Stalls, DelayMs: own, PeersMs: usual}, known && own > limits[Stalls].beside(usual) && usual < sickStallsMs/2
 }
 
 // hasPeer reports whether another broker has enough work for r to be compared with it.

@@ -270,6 +270,19 @@ func TestAnOverwhelmedSeatKeepsItsWorkAndASickOneBesideItDoesNot(t *testing.T) {
 	})
 }
 
+func TestASeatThatKeepsBeingStoppedIsFoundBesideSeatsThatAreOnlyBehind(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
+		f.afflict(condition{encode: 400 * ms}, 0, 6)
+		time.Sleep(inTime)
+		f.afflict(halfStopped, 4, 5)
+		time.Sleep(inTime)
+		if f.wantFound(t, 4, 5, Stalls); !f.findings().Backlog {
+			t.Error("there is no backlog")
+		}
+	})
+}
+
 func TestASequencerThatHidesItsDelayIsOutvotedAndOneAccuserConvictsNoOther(t *testing.T) {
 	t.Parallel()
 	withFleet(t, 12, 2, func(t *testing.T, f *fleet) {
