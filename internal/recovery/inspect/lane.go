@@ -7,6 +7,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
+// ClaimCacheBytes is enough for History to read a trailer once for all the lanes that it has claims of.
+const ClaimCacheBytes = 256 << 20
+
 // History checks that a lane's entries are dense, and that a broker could rebuild
 // its producers' state. It takes what lane.Log.Read returned.
 func History(ctx context.Context, log lane.Log, id lane.ID, checkpoint *lane.Checkpoint, entries []*lane.Entry) error {

@@ -175,15 +175,27 @@ func (l *laneLook) planCold(ctx context.Context) (found int, _ error) {
 }
 
 // planHot looks for the producers of a damaged checkpoint in the catalog's entries,
-// and then in the brokers' memory.
+// and then in the brokers' memory. Those of a later entry's lost claim are only there.
 func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
-	damage, err := confirm(ctx, func(ctx context.Context) error { return l.log.VerifyHot(ctx, l.checkpoint) })
+	damage, err := confirm(ctx, func(ctx context.Context) error {
+		if _, err := l.log.Whole(ctx, l.checkpoint.After(l.entries)); err != nil {
+			return err
+		}
+		return l.log.VerifyHot(ctx, l.checkpoint)
+	})
 	if damage == nil {
 		return 0, err
 	}
+	if _, err := confirm(ctx, func(ctx context.Context) error { return l.mend.ReadClaims(ctx, l.log) }); err != nil {
+		return 0, err
+	}
 	object := damagedHot(l.checkpoint, damage)
+	lost, lacksClaim := errors.AsType[*lane.ClaimError](damage)
+	if lacksClaim {
+		object = lost.Pointer.Trailer.Object
+	}
 	l.suspect(object)
-	if l.mend.DeriveHot() {
+	if !lacksClaim && l.mend.DeriveHot() {
 		l.changed = true
 		l.mended(object, "worked out the producers' sequence numbers from the lane's entries")
 		return 1, nil

@@ -74,7 +74,10 @@ func (b *builder) readEntries(ctx context.Context) error {
 	if err := b.replaceLostImages(ctx, beforeLoss, anchor); err != nil {
 		return err
 	}
-	return b.fillGaps(ctx)
+	if err := b.fillGaps(ctx); err != nil {
+		return err
+	}
+	return b.completeLean(ctx)
 }
 
 func (b *builder) eachLane(ctx context.Context, do func(context.Context, *laneTail) error) error {

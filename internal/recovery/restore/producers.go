@@ -32,7 +32,7 @@ func newProducerTrail(checkpoint *lane.Checkpoint) producerTrail {
 // add keeps the first entry of each position, or a later copy of it that says more.
 func (p *producerTrail) add(e *lane.Entry) {
 	first := p.entries[e.Position]
-	saysMore := first != nil && !first.CanBeApplied() && e.CanBeApplied() && firstCopy(e.Block) == firstCopy(first.Block)
+	saysMore := first != nil && !first.CanBeApplied() && (e.CanBeApplied() || e.Pointer != nil) && firstCopy(e.Block) == firstCopy(first.Block)
 	if e.Position <= p.base.Position || first != nil && !saysMore {
 		return
 	}
@@ -43,15 +43,13 @@ func (p *producerTrail) add(e *lane.Entry) {
 		return
 	}
 	// A copy, or each entry would keep its whole Image in memory.
-	if copied, err := lane.DecodeEntry(e.Encode()); err == nil {
-		p.entries[e.Position] = copied
-	}
+	p.entries[e.Position] = e.Clone()
 }
 
-// isWhole reports whether the entries so far follow on from base, and all tell of their producers.
+// isWhole reports whether the entries so far follow on from base, and all tell of their producers or point at a claim that does.
 func (p *producerTrail) isWhole() bool {
 	for position, e := range p.entries {
-		if !e.CanBeApplied() || position > p.base.Position+lane.Position(len(p.entries)) {
+		if !e.CanBeApplied() && e.Pointer == nil || position > p.base.Position+lane.Position(len(p.entries)) {
 			return false
 		}
 	}

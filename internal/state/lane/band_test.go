@@ -112,7 +112,7 @@ func TestQueriesOfOneBandShareAReadAndGetWhatEachWouldAlone(t *testing.T) {
 			queries = append(queries, q)
 		}
 		var read int
-		tails := must(Log{countedItems{r.catalog, &read}, r.Store}.Tails(ctx, catalog.Latest, queries...))
+		tails := must(Log{Catalog: countedItems{r.catalog, &read}, Store: r.Store}.Tails(ctx, catalog.Latest, queries...))
 		if read > 1+len(written) {
 			t.Fatalf("it read %d entries of %d", read, 1+len(written))
 		}

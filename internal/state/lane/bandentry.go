@@ -11,12 +11,13 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-var bandEntryFormat = envelope.Format{Tag: "BE", Version: 3, Oldest: 1}
+var bandEntryFormat = envelope.Format{Tag: "BE", Version: 4, Oldest: 1}
 
 // The sections. An entry is written in the oldest version that has all that it needs.
 const (
 	committedSection = 1 // from version 2
 	writersSection   = 2 // from version 3
+	pointerSection   = 3 // from version 4
 )
 
 // Nobody is the Broker of an entry that no sequencer wrote.
@@ -39,7 +40,7 @@ const (
 // empty one for those to which it adds nothing. See docs/formats/entry.md.
 //
 // A claim is a BandEntry of KindClaim. It is stored in a segment's trailer before it is
-// committed, and what is committed differs from that only in Copy.
+// committed, and what is committed differs from that only in Copy, or by being Lean.
 //
 // A BandEntry is never changed, so goroutines may share it.
 type BandEntry struct {
@@ -63,9 +64,13 @@ type BandEntry struct {
 	Copy    uint8  // the copy that is known to be stored
 	// Committed is a position that was committed before the claim was made, or zero.
 	Committed Position
+	// Pointer is nil unless the entry is lean.
+	Pointer *Pointer
 
 	// Revision is that of the commit, in an entry from DecodeBandEntries. It is not stored.
 	Revision catalog.Revision
+	// FoundIn is the trailer, in a claim that a search of the bucket has found. It is not stored.
+	FoundIn Extent
 
 	// parts are what appendPart wrote for each lane, and have been checked.
 	parts  [BandLanes][]byte
@@ -197,6 +202,7 @@ func (e *BandEntry) Lane(id ID) *Entry {
 	_ = view.readPart(e.parts[id.InBand()]) // it has been checked
 	if e.Filled(id) != 0 && !view.IsHole() {
 		view.Block.Segment = e.Object()
+		view.Pointer = e.Pointer
 	}
 	return view
 }
@@ -206,6 +212,7 @@ func (e *BandEntry) LeanLane(id ID) *Entry {
 	view := e.Lane(id)
 	view.progress = nil
 	view.fingerprints = nil
+	view.Pointer = nil
 	return view
 }
 
@@ -220,8 +227,11 @@ func (id ID) In(entries []*BandEntry) []*Entry {
 
 // Size returns about how many bytes Encode gives, and no fewer.
 func (e *BandEntry) Size() int {
-	const mostHeaderBytes, mostWriterBytes = 128, 40
+	const mostHeaderBytes, mostWriterBytes, mostPointerBytes = 128, 40, 128
 	size := mostHeaderBytes + len(e.Segment) + mostWriterBytes*len(e.Writers)
+	if e.Pointer != nil {
+		size += mostPointerBytes + len(e.Pointer.Trailer.Object)
+	}
 	for _, part := range e.parts {
 		size += len(part)
 	}
@@ -231,6 +241,8 @@ func (e *BandEntry) Size() int {
 // version returns the oldest that can hold e.
 func (e *BandEntry) version() byte {
 	switch {
+	case e.Pointer != nil:
+		return 4
 	case len(e.Writers) > 0:
 		return 3
 	case e.Committed != 0:
@@ -263,6 +275,9 @@ func (e *BandEntry) Encode() []byte {
 	}
 	if len(e.Writers) > 0 {
 		b = envelope.AppendSection(b, writersSection, e.Writers.appendTo(nil, e.Position))
+	}
+	if e.Pointer != nil {
+		b = envelope.AppendSection(b, pointerSection, e.appendPointer(nil))
 	}
 	return format.End(b, 0)
 }
@@ -303,6 +318,8 @@ func DecodeBandEntry(data []byte) (*BandEntry, error) {
 		switch {
 		case tag == writersSection:
 			e.Writers = readWriters(section, e.Band, e.Position)
+		case tag == pointerSection && e.Kind == KindClaim:
+			e.readPointer(section)
 		case tag == committedSection && e.Kind == KindClaim:
 			e.Committed = e.Position - 1 - Position(section.AtMost(int64(e.Position-1)))
 		}

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,6 +23,7 @@ const maxParallelSpills = 32
 type Log struct {
 	Catalog catalog.Reader
 	Store   objstore.Store
+	Claims  *ClaimCache // may be nil
 }
 
 func (l Log) readSpills(ctx context.Context, spills []Spill) ([]*Entry, error) {
@@ -115,18 +117,25 @@ func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry
 	}
 	s.hold = c.Hold
 	s.gaps = c.Gaps
-	if err := l.readHot(ctx, c, s.hot); err != nil {
+	entries = c.After(entries)
+	var reads errgroup.Group
+	reads.Go(func() error { return l.readHot(ctx, c, s.hot) })
+	entries, err := l.Whole(ctx, entries)
+	if err := cmp.Or(reads.Wait(), err); err != nil {
 		return nil, err
 	}
 	s.countPairs()
 	for _, e := range entries {
-		if e.Position > c.Position {
-			if err := s.Apply(e); err != nil {
-				return nil, err
-			}
+		if err := s.Apply(e); err != nil {
+			return nil, err
 		}
 	}
 	return s, nil
+}
+
+// After returns those of a lane's entries that c does not cover.
+func (c *Checkpoint) After(entries []*Entry) []*Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(e *Entry) bool { return e.Position <= c.Position })
 }
 
 func (l Log) readHot(ctx context.Context, c *Checkpoint, into producers) error {

@@ -45,12 +45,18 @@ type Mend struct {
 	staged    map[Spill]Spill    // and where that has been written
 }
 
-// NewMend begins one for a lane of b.
+// NewMend begins one for a lane of b. Call ReadClaims before DeriveHot or HoldHot.
 func NewMend(id ID, b *BandLog) *Mend {
 	c, entries := b.Lane(id)
 	m := &Mend{lane: id, base: c, entries: entries, next: *c, newest: b.Newest()}
 	m.next.Spills = slices.Clone(c.Spills)
 	return m
+}
+
+// ReadClaims gives the lane's lean entries their producers, as far as it can. Its error is that of Log.Whole.
+func (m *Mend) ReadClaims(ctx context.Context, log Log) (err error) {
+	m.entries, err = log.Whole(ctx, m.entries)
+	return err
 }
 
 // DeriveHot works out the checkpoint's producers from the entries in the catalog,
@@ -74,7 +80,8 @@ func (m *Mend) DeriveHot() bool {
 
 // HoldHot gives up the checkpoint's producers, but for those that the entries in
 // the catalog tell all about, and holds the rest. No id from nextID on may have
-// been handed out when the entries were read. damaged is the checkpoint's Hot object, or one that it carries.
+// been handed out when the entries were read. damaged is the checkpoint's Hot object,
+// one that it carries, or one with a later entry's claim.
 func (m *Mend) HoldHot(nextID record.ProducerID, damaged string) error {
 	if len(m.entries) == 0 {
 		return fmt.Errorf("lane %d has a checkpoint but no entries", m.lane)
@@ -107,8 +114,9 @@ func (m *Mend) storedBelow() record.ProducerID {
 	return below
 }
 
-// mayForget reports whether a repair or a restore left e, and may have forgotten anybody.
-func (e *Entry) mayForget() bool { return e.progress == nil && e.Filled() == 0 }
+// mayForget reports whether anybody's state may be another after e, for all that e tells.
+// A repair or a restore has left it, or else its claim is lost.
+func (e *Entry) mayForget() bool { return e.progress == nil && e.Filled() == 0 || e.Pointer != nil }
 
 // HoldCold gives up one of the checkpoint's runs of idle producers, and holds
 // them. The older runs go too, since it may have had newer states of theirs.
@@ -302,7 +310,7 @@ func (m *Mend) mendedSpills(spills []Spill) (mended []Spill) {
 func (m *Mend) replay(through Position) (*State, error) {
 	s := NewState(m.lane)
 	s.partial = true
-	if len(m.entries) == 0 || m.entries[0].Position > m.base.Position {
+	if len(m.entries) == 0 || m.base.Position > 0 && m.entries[0].Position > m.base.Position {
 		return nil, fmt.Errorf("lane %d lacks the entry of its checkpoint", m.lane)
 	}
 	first := m.entries[0]
@@ -324,7 +332,7 @@ func (m *Mend) replay(through Position) (*State, error) {
 			break
 		}
 		if e.mayForget() {
-			s.Head, s.Clock = e.Position, s.at(e.TimeMs)
+			s.Head, s.Clock, s.Ends = e.Position, s.at(e.TimeMs), e.ends()
 			clear(s.hot)
 		} else if err := s.Apply(e); err != nil {
 			return nil, err

@@ -79,6 +79,9 @@ func (c *Checkpoint) ProducersAfter(entries []*Entry) int64 {
 
 // newcomers estimates by how much e raises State.Producers.
 func (e *Entry) newcomers() int64 {
+	if e.Pointer != nil {
+		return int64(e.Pointer.newcomers[e.Lane.InBand()])
+	}
 	r := envelope.NewReader(e.progress)
 	halves := 0
 	for range r.Count() {

@@ -48,7 +48,7 @@ var ctx = context.Background()
 
 func newRig() *rig {
 	cat := catalog.NewMemory()
-	return &rig{Log: Log{cat, objstore.NewMemory()}, catalog: cat, nowMs: 1_700_000_000_000}
+	return &rig{Log: Log{Catalog: cat, Store: objstore.NewMemory()}, catalog: cat, nowMs: 1_700_000_000_000}
 }
 
 func (r *rig) name() string { r.names++; return fmt.Sprint("object-", r.names) }

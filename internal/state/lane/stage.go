@@ -8,12 +8,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// MaxUntrimmed is how many entries a band may gather for the sake of a claim that is lost.
+	MaxUntrimmed = 8192
+
+	trailClaimsTimeout = 10 * time.Second
 )
 
 // A BandLog is all that the catalog holds of a band, at one revision.
@@ -82,6 +91,10 @@ func (l Log) StageBand(ctx context.Context, b *BandLog, lanes *[BandLanes]Staged
 	if len(b.Entries) == 0 {
 		return next, catalog.Txn{}, fmt.Errorf("band %d has no entry to checkpoint", b.Band)
 	}
+	carried, err := l.readUnapplied(ctx, b, lanes)
+	if err != nil {
+		return next, catalog.Txn{}, err
+	}
 	trimmed := b.trimmable(lanes)
 	u := &upload{object: Folder + newName()}
 	trail := Extent{Object: u.object + trailSuffix}
@@ -95,7 +108,7 @@ func (l Log) StageBand(ctx context.Context, b *BandLog, lanes *[BandLanes]Staged
 		}
 		var c *Checkpoint
 		if staged.Image == nil {
-			c = u.carry(b.Lane(id))
+			c = u.carry(b.Checkpoints[i], carried[i])
 		} else {
 			c = u.addImage(staged.Image)
 		}
@@ -120,9 +133,9 @@ func (l Log) StageBand(ctx context.Context, b *BandLog, lanes *[BandLanes]Staged
 	}
 	puts.Go(func() error { return u.put(ctx, l.Store) })
 	if len(trimmed) > 0 {
-		puts.Go(func() error { return l.Store.Put(ctx, trail.Object, encodeTrimmedBand(b, trimmed)) })
+		puts.Go(func() error { return l.putTrail(ctx, trail.Object, b, trimmed) })
 	}
-	err := puts.Wait()
+	err = puts.Wait()
 
 	for i, id := range b.Band.Lanes() {
 		txn.If = append(txn.If, catalog.Unchanged(id.checkpointKey(), b.Checkpoints[i].revision))
@@ -131,6 +144,37 @@ func (l Log) StageBand(ctx context.Context, b *BandLog, lanes *[BandLanes]Staged
 		}
 	}
 	return next, txn, err
+}
+
+// readUnapplied returns, whole, the entries to be carried along for each lane that has no Image.
+//
+// To carry one without its claim would lose the lane's producers for good, though the object may yet answer or be
+// put back. So the checkpoint fails, until the catalog has so many entries that trimming matters more.
+func (l Log) readUnapplied(ctx context.Context, b *BandLog, lanes *[BandLanes]Staged) (unapplied [BandLanes][]*Entry, _ error) {
+	for i, id := range b.Band.Lanes() {
+		if lanes[i].Dead || lanes[i].Image != nil {
+			continue
+		}
+		entries, err := l.Whole(ctx, b.Checkpoints[i].After(id.In(b.Entries)))
+		givesUp := damage.Is(err) && len(b.Entries) > MaxUntrimmed
+		if err != nil && !givesUp {
+			return unapplied, err
+		}
+		unapplied[i] = entries
+	}
+	return unapplied, nil
+}
+
+// putTrail stores trimmed entries with their claims, since the sweep will now take those. One that
+// cannot be had soon stays lean: no lane needs it, so it must not keep the catalog from being trimmed.
+func (l Log) putTrail(ctx context.Context, object string, b *BandLog, trimmed []*BandEntry) error {
+	reading, cancel := context.WithTimeout(ctx, trailClaimsTimeout)
+	defer cancel()
+	err := l.Store.Put(ctx, object, encodeTrimmedBand(b, l.wholeBand(reading, trimmed)))
+	if err == nil {
+		l.Claims.forget(trimmed)
+	}
+	return err
 }
 
 // isUnused reports whether a lane has had no offset, and so needs no checkpoint.

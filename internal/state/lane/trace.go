@@ -4,7 +4,7 @@ package lane
 // are. Entries do, so an older batch is found by counting its producer's batches backwards.
 //
 // Entries leave the catalog within a minute, which is sooner than a client may retry. So
-// each checkpoint stores those that it trims in an object, which names the one before.
+// each checkpoint stores those that it trims, whole, in an object, which names the one before.
 // Nothing keeps these objects from the sweep. A restore turns to them only for entries that it lacks.
 
 import (
@@ -14,14 +14,19 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// maxTraceReads bounds the objects that one call of Trace reads.
-const maxTraceReads = 256
+const (
+	// maxTraceReads bounds the trails that one call of Trace reads.
+	maxTraceReads = 256
+	// tracedAtOnce is how many lean entries' claims it reads side by side.
+	tracedAtOnce = 64
+)
 
 var (
 	trimmedBandFormat = envelope.Format{Tag: "TB", Version: 1}
@@ -31,6 +36,11 @@ var (
 
 // trailSuffix turns the name of a checkpoint's object into that of the entries which it trimmed.
 const trailSuffix = ".trimmed"
+
+// IsTrail reports whether an object holds trimmed entries.
+func IsTrail(object string) bool {
+	return strings.HasPrefix(object, Folder) && strings.HasSuffix(object, trailSuffix)
+}
 
 // A Trace asks which stored batch has a producer's sequence number.
 type Trace struct {
@@ -64,12 +74,30 @@ func (l Log) Trace(ctx context.Context, id ID, traces []*Trace) error {
 		t.open[trace.Producer] = append(t.open[trace.Producer], &openTrace{trace, trace.Behind})
 	}
 	at := c.Trail()
-	for reads := 0; t.goBack(entries) && at.Object != "" && reads < maxTraceReads; reads++ {
+	for reads := 0; ; reads++ {
+		if more, err := l.traceBack(ctx, &t, entries); !more || at.Object == "" || reads == maxTraceReads {
+			return err
+		}
 		if at, entries, err = l.ReadTrail(ctx, id, at); err != nil {
 			return err
 		}
 	}
-	return nil
+}
+
+// traceBack is tracer.goBack for entries that may be lean. It reads few more claims than it needs.
+func (l Log) traceBack(ctx context.Context, t *tracer, entries []*Entry) (more bool, _ error) {
+	for len(entries) > 0 {
+		first := max(0, len(entries)-tracedAtOnce)
+		whole, err := l.Whole(ctx, entries[first:])
+		if !t.goBack(whole) {
+			if len(t.open) == 0 {
+				return false, nil
+			}
+			return false, err
+		}
+		entries = entries[:first]
+	}
+	return true, nil
 }
 
 // ReadTrail returns a lane's entries at a checkpoint's Trail, oldest first, and where those before them are.

@@ -207,6 +207,7 @@ func (s *sequencers) stored(u *upload, which uint8) {
 			s.judgeRights(o)
 			o.report.Stored = true
 			o.report.Copy = which
+			o.report.Trailer = u.trailer
 			s.bands[o.band].wait.upload = time.Since(u.flushed)
 			s.sendReport(o)
 		}

@@ -34,6 +34,8 @@ const (
 	minBacklogBytes = 2 << 20
 
 	defaultCheckpointEntries = 256
+	// maxLeanAge bounds how long a lane's producers depend on one segment's trailer.
+	maxLeanAge = time.Minute
 
 	checkpointTimeout = time.Minute
 	checkpointRest    = 2 * time.Second
@@ -54,7 +56,9 @@ type checkpointer struct {
 	stateBytes     int
 	spills         int // the most that a lane has
 	entryBytes     int // a moving average
-	tailBytes      int // about those of the entries after checkpointed
+	tailBytes      int // about those of the entries after checkpointed, were they whole
+	lastLean       lane.Position
+	leanSinceMs    int64 // no lean entry after checkpointed is older, if there is any
 
 	spillWatch
 }
@@ -105,7 +109,7 @@ func (t *tenure) noteEntry(bytes int) {
 
 // checkpointDue is early by up to a quarter of the period, so that bands which began together do not stay together.
 func (t *tenure) checkpointDue() bool {
-	if t.remake || t.isQuiet() && (t.hasLongTail() || t.hasSpentSpills()) {
+	if t.remake || t.hasOldLeanEntry() || t.isQuiet() && (t.hasLongTail() || t.hasSpentSpills()) {
 		return true
 	}
 	entries, written := t.tailEntries(), 0
@@ -124,6 +128,23 @@ func (t *tenure) checkpointDue() bool {
 	period := min(bytes/entryBytes, max(t.s.cfg.CheckpointEntries, (t.stateBytes/4-minCheckpointBytes)/entryBytes))
 	return entries > 0 && entries >= period-period*t.earliness/256
 }
+
+// noteLean takes in a lean entry that is committed.
+func (t *tenure) noteLean(e *lane.BandEntry) {
+	if t.lastLean <= t.checkpointed {
+		t.leanSinceMs = e.TimeMs
+	}
+	t.lastLean = e.Position
+}
+
+// hasOldLeanEntry is for a band that is never quiet, but takes long over a checkpoint's entries.
+func (t *tenure) hasOldLeanEntry() bool {
+	age := time.Duration(t.committed.TimeMs-max(t.leanSinceMs, t.checkpointedMs)) * time.Millisecond
+	return t.lastLean > t.checkpointed && age >= maxLeanAge && t.mayAddSpill()
+}
+
+// mayAddSpill reports whether a checkpoint that the catalog does not need can be afforded.
+func (t *tenure) mayAddSpill() bool { return t.spills < t.s.cfg.MaxBacklog/quietBacklogPart }
 
 func (t *tenure) tailEntries() int {
 	return int(t.committed.Position - min(t.checkpointed, t.committed.Position))
@@ -196,6 +217,7 @@ func (t *tenure) beginCheckpoint() {
 func (t *tenure) endCheckpoint(err error) {
 	t.checkpointing = false
 	t.staging = false
+	t.s.tidyClaims()
 	worthReporting := t.failures.Exhausted(err)
 	if err == nil {
 		t.s.metrics.checkpoints.Inc()
@@ -210,6 +232,9 @@ func (t *tenure) endCheckpoint(err error) {
 		t.s.warn("cannot checkpoint a band; will retry", "band", t.b.id, "error", err)
 	}
 }
+
+// tidyClaims lets go of the trailers that takeovers have read, and of the claims of bands that have left.
+func (s *Sequencer) tidyClaims() { s.log.Claims.Tidy(time.Now().Add(-idleTenureLife)) }
 
 // takeImages does so once every lane is loaded that can be. The others keep their checkpoints.
 func (t *tenure) takeImages(d *draft) {

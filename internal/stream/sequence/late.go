@@ -19,7 +19,8 @@ const (
 // A lateClaim is how far the sequencer has got with storing one claim.
 type lateClaim struct {
 	storing, stored bool
-	generation      cluster.Generation // of the segment that has it
+	object          string             // the segment that has it
+	generation      cluster.Generation // of that
 	retryAt         time.Time
 }
 
@@ -74,6 +75,7 @@ func (l *lateClaims) put(running context.Context, claims []claimToStore) {
 	var outcome lateClaim
 	segment, err := l.s.cfg.PutClaims(ctx, encoded)
 	if err == nil {
+		outcome.object = segment
 		outcome.generation, outcome.stored = cluster.GenerationOf(segment)
 		l.s.metrics.lateClaims.Add(float64(len(claims)))
 	} else if running.Err() == nil {

@@ -79,6 +79,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // Nobody is no broker's id.
@@ -261,6 +262,8 @@ type Report struct {
 	// Stored says that the PUT of Copy has succeeded within the lease, and that the blocks have been read back.
 	Stored bool
 	Copy   uint8
+	// Trailer is where that lies in the segment. It is set with Stored.
+	Trailer objstore.Range
 
 	// Withdrawn are the indexes, as in Outcomes, of revoked batches that must not be written. It only grows.
 	Withdrawn []int32

@@ -37,7 +37,10 @@ func (t *tenure) isQuiet() bool { return time.Since(t.lastOffer) >= quietAfter }
 func (t *tenure) noteTail(entries []*lane.BandEntry) {
 	for _, e := range entries {
 		if e.Position > t.checkpointed {
-			t.tailBytes += e.PartBytes()
+			t.tailBytes += e.WholeBytes()
+		}
+		if e.Pointer != nil {
+			t.noteLean(e)
 		}
 	}
 }
@@ -45,7 +48,9 @@ func (t *tenure) noteTail(entries []*lane.BandEntry) {
 // hasLongTail reports whether the entries since the last checkpoint are worth one of their own.
 func (t *tenure) hasLongTail() bool {
 	long := t.tailEntries() >= quietEntries || t.tailBytes >= max(quietBytes, t.stateBytes/4)
-	return long && t.spills < t.s.cfg.MaxBacklog/quietBacklogPart
+	// Until a checkpoint covers a lean entry, the lane's producers depend on one segment's trailer.
+	long = long || t.lastLean > t.checkpointed
+	return long && t.mayAddSpill()
 }
 
 // hasSpentSpills reports whether a checkpoint would drop all spills, and add none.

@@ -35,7 +35,7 @@ type sender struct {
 }
 
 // seal reports whether e may be committed, and if so fixes its bytes.
-func (e *openEntry) seal() bool {
+func (t *tenure) seal(e *openEntry) bool {
 	if e.encoded != nil {
 		return true
 	}
@@ -49,8 +49,21 @@ func (e *openEntry) seal() bool {
 		e.oldest = min(e.oldest, e.late.generation)
 	}
 	e.entry = e.entry.WithCopy(e.offer.report.Copy)
-	e.encoded = e.entry.Encode()
+	e.encoded = t.s.forCatalog(e).Encode()
 	return true
+}
+
+// forCatalog returns a claim whose segment is stored as it is to be committed: lean, unless it is small anyway.
+func (s *Sequencer) forCatalog(e *openEntry) *lane.BandEntry {
+	if e.entry.ProducerBytes() < s.cfg.LeanFrom {
+		return e.entry
+	}
+	trailer := lane.Extent{Object: e.late.object}
+	if e.isCarried() {
+		trailer = lane.Extent{Object: e.entry.Object(), Range: e.offer.report.Trailer}
+	}
+	e.lean = e.entry.Lean(trailer)
+	return e.lean
 }
 
 func (t *tenure) sendReady() {
@@ -64,7 +77,7 @@ func (t *tenure) sendReady() {
 	rights, _ := t.s.cfg.Users.Revision()
 	next := step{band: t.b.id, era: t.era, rights: rights, head: t.committed.Position, oldest: cluster.NoObjects}
 	for _, e := range t.open[:min(len(t.open), maxStepEntries)] {
-		if !e.seal() || !e.isAllowedAt(rights) || len(next.entries) > 0 && next.bytes()+len(e.encoded) > maxTxnBytes {
+		if !t.seal(e) || !e.isAllowedAt(rights) || len(next.entries) > 0 && next.bytes()+len(e.encoded) > maxTxnBytes {
 			break
 		}
 		t.s.cfg.Witness.Sending(e.entry)
@@ -125,7 +138,13 @@ func (t *tenure) confirm(took time.Duration) {
 	t.retryWait = 0
 	t.lastProgress = time.Now()
 	t.noteCommitted(e.entry)
-	t.noteEntry(len(e.encoded))
+	if e.lean == nil {
+		t.noteEntry(len(e.encoded))
+	} else {
+		t.noteEntry(e.lean.WholeBytes())
+		t.noteLean(e.lean)
+		t.s.log.Claims.Keep(e.lean, e.entry)
+	}
 	t.announce(e.entry)
 	if e.offer == nil {
 		t.opener = e.entry

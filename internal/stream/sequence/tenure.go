@@ -64,6 +64,7 @@ type openEntry struct {
 	made      time.Time
 	// encoded is set once the entry is ready to be committed. Nothing about it changes after that.
 	encoded []byte
+	lean    *lane.BandEntry // what that holds, unless it is entry
 	oldest  cluster.Generation
 
 	// The rest is of a claim.
@@ -119,6 +120,7 @@ func (t *tenure) release() {
 		t.s.memory.recount(&t.lanes[i].producers, 0)
 	}
 	t.endOverdraft()
+	t.s.tidyClaims()
 }
 
 // isBusy reports whether any writer waits for an answer.
