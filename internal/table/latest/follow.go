@@ -1,0 +1,121 @@
+package latest
+
+// Following all that happens to a table other than new events.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/erasure"
+	"github.com/tarnhq/tarn/internal/state/index"
+)
+
+// An extent is what a table has of one partition.
+type extent struct {
+	first, compactedTo record.Offset
+	lost               int64
+}
+
+// extents returns those of the partitions that the table has ever had events of.
+func (v *view) extents(ctx context.Context) (map[int32]*extent, error) {
+	chains, err := v.Index.Chains(ctx, v.table.Root)
+	if err != nil {
+		return nil, err
+	}
+	extents := map[int32]*extent{}
+	for _, chain := range chains {
+		for i, end := range chain.Ends {
+			extents[chain.FirstPartition+int32(i)] = &extent{first: end}
+		}
+		// A page has the runs of all that is under it.
+		for _, n := range chain.Nodes {
+			for _, run := range n.Runs {
+				e := extents[run.Partition]
+				if e == nil {
+					return nil, fmt.Errorf("%s has partition %d, and its chain does not", n.Object, run.Partition)
+				}
+				e.first = min(e.first, run.First)
+				e.lost += run.Holes.Of(hole.LostObject)
+				if run.Holes.Of(hole.Compacted) > 0 {
+					e.compactedTo = run.End
+				}
+			}
+		}
+	}
+	return extents, nil
+}
+
+// followTable drops the rows that have left the table, and notes that in next. It has
+// the whole table read again if an earlier row may have become the last of its key.
+func (v *view) followTable(ctx context.Context, next *index.Latest) error {
+	extents, err := v.extents(ctx)
+	if err != nil {
+		return err
+	}
+	outdated, err := v.followErasures(ctx, next)
+	if err != nil {
+		return err
+	}
+	firsts, lost := map[int32]record.Offset{}, map[int32]int64{}
+	for id, e := range extents {
+		firsts[id] = e.first
+		if e.lost > 0 {
+			lost[id] = e.lost
+		}
+		// Compaction may have taken a tombstone that was never read.
+		end := v.keys.end(id)
+		outdated = outdated || end > e.first && (e.lost > next.Lost[id] || e.compactedTo > end)
+	}
+	next.Lost = lost
+	if outdated {
+		v.forget()
+		v.keys = newKeys(nil, 0)
+		v.caughtUp.Store(nil)
+		next.Folded = nil // so that nobody is given it until it has caught up
+	}
+	v.keys.expire(firsts)
+	return nil
+}
+
+// followErasures drops the rows of those that have ended since next. It reports whether others may take their places.
+func (v *view) followErasures(ctx context.Context, next *index.Latest) (outdated bool, _ error) {
+	if next.Erased == v.table.Root.Erased {
+		return false, nil
+	}
+	// At the root's revision, so the table has no row of those that are past Removing.
+	read, err := v.Catalog.Read(ctx, v.revision, erasure.Keys)
+	if err != nil {
+		return false, err
+	}
+	var ended []string
+	explained := false
+	for _, item := range read.Ranges[0] {
+		r, err := erasure.DecodeRecord(item)
+		if err != nil {
+			outdated = true // it may be this topic's
+		}
+		if err != nil || r.TopicID != v.topic || r.Stage == erasure.Removing {
+			continue
+		}
+		name := fmt.Sprint(r.ID, "/", r.RemovedIn)
+		ended = append(ended, name)
+		if slices.Contains(next.Erasures, name) {
+			continue
+		}
+		order, err := r.ReadOrder(ctx, v.Store)
+		if err != nil && !damage.Is(err) {
+			return false, err
+		}
+		dropped := v.keys.drop(func(at spot) bool { return order.Offsets.Has(at.partition(), at.offset) })
+		// Nothing remembers which events were tombstones.
+		mayUncover := !order.WholeKeys && (dropped > 0 || v.keys.deletedMs > 0)
+		outdated = outdated || err != nil || mayUncover
+		explained = true
+	}
+	next.Erased, next.Erasures = v.table.Root.Erased, ended
+	return outdated || !explained, nil
+}

@@ -1,0 +1,159 @@
+package latest
+
+// Reading the keys of pieces.
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/index"
+)
+
+// tombstoneLife is how far one band may trail another before tombstones have to be read a second time.
+const tombstoneLife = time.Minute
+
+// takeIn appends pieces, each of which continues its partitions.
+func (v *view) takeIn(ctx context.Context, pieces []*piece) error {
+	if len(pieces) == 0 {
+		return nil
+	}
+	sightings, err := v.sightAll(ctx, pieces)
+	if err != nil {
+		return err
+	}
+	last := pieces[len(pieces)-1]
+	if !last.isExtract() {
+		if err := v.recallTombstones(ctx, oldestOf(sightings)); err != nil {
+			return err
+		}
+	}
+	for i, p := range pieces {
+		v.pieces = append(v.pieces, p)
+		v.keys.addSpans(p)
+		for _, s := range sightings[i] {
+			v.keys.see(s, p)
+		}
+	}
+	v.keys.forgetTombstones(last.unreadFromMs - tombstoneLife.Milliseconds())
+	return v.chargeKeys()
+}
+
+func oldestOf(sightings [][]sighting) (commitMs int64) {
+	commitMs = math.MaxInt64
+	for _, some := range sightings {
+		for _, s := range some {
+			commitMs = min(commitMs, s.commitMs())
+		}
+	}
+	return commitMs
+}
+
+// recallTombstones reads again those from a time on, if any of them has been forgotten.
+func (v *view) recallTombstones(ctx context.Context, fromMs int64) error {
+	if fromMs > v.keys.forgottenMs {
+		return nil
+	}
+	files, err := v.files(ctx, func(n *index.Node) bool {
+		wasRead := func(run index.Run) bool { return run.First < v.keys.end(run.Partition) }
+		return n.MaxCommit >= fromMs && slices.ContainsFunc(n.Runs, wasRead)
+	})
+	if err != nil {
+		return err
+	}
+	for batch, err := range v.batchesOf(ctx, files, v.keys.first) {
+		if err != nil {
+			return err
+		}
+		sightings, err := v.sightAll(ctx, batch)
+		if err != nil {
+			return err
+		}
+		for _, s := range slices.Concat(sightings...) {
+			if s.tombstone && s.commitMs() >= fromMs && s.offset < v.keys.end(s.partition()) {
+				v.keys.see(s, nil)
+			}
+		}
+	}
+	v.keys.forgottenMs = fromMs - 1
+	return nil
+}
+
+func (v *view) sightAll(ctx context.Context, pieces []*piece) ([][]sighting, error) {
+	sightings := make([][]sighting, len(pieces))
+	reads, reading := errgroup.WithContext(ctx)
+	for i, p := range pieces {
+		reads.Go(func() (err error) {
+			sightings[i], err = v.sight(reading, p)
+			return err
+		})
+	}
+	err := reads.Wait()
+	return sightings, err
+}
+
+func (v *view) sight(ctx context.Context, p *piece) (sightings []sighting, _ error) {
+	if err := v.fetch(ctx, p); err != nil {
+		return nil, err
+	}
+	sightings = make([]sighting, 0, p.rows)
+	wanted := func(run tablefile.Run) bool { return run.End > p.start(run.Partition) }
+	see := func(e *tablefile.Event) error {
+		if e.Key != nil && e.Offset >= p.start(e.Partition) {
+			sightings = append(sightings, sighting{spotOf(e), hashOf(e.Key), deletes(e.Value)})
+		}
+		return nil
+	}
+	err := v.compute(ctx, func() error {
+		for i, data := range p.data {
+			if err := p.footer.Decode(p.groups[i], data, wanted, see); err != nil {
+				return fmt.Errorf("%s: %w", p.object, err)
+			}
+		}
+		return nil
+	})
+	return sightings, err
+}
+
+// A change is as much of Debezium's envelope as tells a delete from other JSON.
+type change struct {
+	Op      string          `json:"op"`
+	After   json.RawMessage `json:"after"`
+	Source  json.RawMessage `json:"source"`
+	Payload *change         `json:"payload"` // if it comes with its schema
+}
+
+// deletes reports whether a value is a tombstone, or Debezium's JSON for a deleted row. A tombstone follows
+// that unless it is switched off, but perhaps only in the next commit.
+func deletes(value []byte) bool {
+	if !bytes.Contains(value, []byte(`"op":"d"`)) {
+		return value == nil
+	}
+	c := new(change)
+	if json.Unmarshal(value, c) != nil {
+		return false
+	}
+	if c.Op == "" && c.Payload != nil {
+		c = c.Payload
+	}
+	return c.Op == "d" && string(c.After) == "null" && bytes.HasPrefix(c.Source, []byte("{"))
+}
+
+// chargeKeys refuses a topic only if it has more than an even share, so a large one cannot starve the others.
+func (v *view) chargeKeys() error {
+	count := int64(len(v.keys.current) + len(v.keys.tombstones))
+	held := v.heldKeys.Add(count - v.held)
+	v.held = count
+	room := v.MemoryBytes / bytesPerKey
+	if held > room && count > room/max(v.ownViews.Load(), 1) {
+		return fmt.Errorf("%w: a compactor has room for %d keys; raise its --memory-mib", errTooLarge, room)
+	}
+	return nil
+}
