@@ -7,6 +7,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // Engines cache schemas by id, so an id must never get a second meaning. Each is
@@ -124,6 +125,8 @@ func (w *Writer) lacksRawTimestamps(ctx context.Context, s State) bool {
 	if s.Files > maxSurveyedFiles {
 		return false
 	}
+	// The answer stands for good, and nobody would try again.
+	ctx = objstore.Impatient(ctx, 0)
 	manifests, err := w.reader.Manifests(ctx, s)
 	if err != nil {
 		return false

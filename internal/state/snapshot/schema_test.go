@@ -2,13 +2,19 @@ package snapshot_test
 
 import (
 	"bytes"
+	"context"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 func layoutOf(version int) (l shred.Layout) {
@@ -52,6 +58,30 @@ func TestASchemaIDRisesAndKeepsItsMeaning(t *testing.T) {
 		}
 	}
 	explore(snapshot.State{}, false, 4)
+}
+
+func TestOneSlowReadGivesAnUpgradedTableNoEmptyColumn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newTable(t)
+		x.commit(snapshot.Change{Add: x.files(3, 1, 10)}) // with the schema of level 1
+		slow := objstore.NewFaulty(x.cfg.Store, 1)
+		slow.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
+			if strings.HasSuffix(call.Name, "-m0.avro") {
+				if err := backoff.Sleep(ctx, 5*time.Second); err != nil {
+					return err
+				}
+			}
+			return do()
+		})
+		cfg := x.cfg
+		cfg.Store = objstore.Watch(slow)
+
+		hurried := objstore.Impatient(x.ctx, objstore.StragglingAfter)
+		next := snapshot.NewWriter(cfg, x.id).Schema(hurried, x.state, layoutOf(1), iceberg.Backfill{})
+		if shows(next, column.RawTimestampID) {
+			t.Errorf("the schema is %s", next.JSON())
+		}
+	})
 }
 
 func TestAnUpgradedTableKeepsRawTimestampsOnlyIfItHasAny(t *testing.T) {
