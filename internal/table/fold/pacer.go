@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -38,6 +39,7 @@ type pacer struct {
 	thrifty bool // see Config
 
 	intervals   map[topic.ID]interval // of the tables that were caught up when they were last folded
+	foldedMs    map[topic.ID]int64    // the commit time of the first entry of each table's last round
 	measuredAt  time.Duration         // when tails were last measured, by the clock
 	slowLayouts slowLayouts
 	sizer       batchSizer
@@ -50,7 +52,7 @@ type pacer struct {
 // newPacer shifts each band's clock, so that bands take turns and do not all want
 // memory, cores and the store at the same moment. began is the same for all bands.
 func newPacer(id index.Band, began time.Time, thrifty bool) *pacer {
-	return &pacer{origin: began.Add(-shiftOf(id)), leader: id, thrifty: thrifty, intervals: map[topic.ID]interval{}}
+	return &pacer{origin: began.Add(-shiftOf(id)), leader: id, thrifty: thrifty, intervals: map[topic.ID]interval{}, foldedMs: map[topic.ID]int64{}}
 }
 
 func shiftOf(id index.Band) time.Duration {
@@ -113,6 +115,18 @@ func (p *pacer) makeDue(id topic.ID) { delete(p.intervals, id) }
 
 func (p *pacer) forgetDeleted(topics *topic.Set) {
 	maps.DeleteFunc(p.intervals, func(id topic.ID, _ interval) bool { return topics.ByID(id) == nil })
+	maps.DeleteFunc(p.foldedMs, func(id topic.ID, _ int64) bool { return topics.ByID(id) == nil })
+}
+
+// beginsHour notes that a table has sources, and reports whether they are its first of their hour. Only files of one hour are merged.
+func (p *pacer) beginsHour(t *table) bool {
+	last, known := p.foldedMs[t.ID]
+	for _, source := range t.sources {
+		if len(source.Entries) > 0 {
+			p.foldedMs[t.ID] = source.Entries[0].TimeMs
+		}
+	}
+	return !known || iceberg.HourOf(last) != iceberg.HourOf(p.foldedMs[t.ID])
 }
 
 // beginRound returns how many batches may start at once.

@@ -49,3 +49,16 @@ func TestALongTableLagGivesWayToTheMaximumCompactionLag(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFileThatFollowsAnotherOfItsHourIsLight(t *testing.T) {
+	p := newPacer(0, time.Now(), false)
+	for _, round := range []struct {
+		at    time.Duration
+		alone bool
+	}{{time.Minute, true}, {2 * time.Minute, false}, {59 * time.Minute, false}, {61 * time.Minute, true}, {5 * time.Hour, true}} {
+		sources := []Source{{Entries: []*lane.Entry{{TimeMs: round.at.Milliseconds()}}}}
+		if alone := p.beginsHour(&table{Topic: &topic.Topic{}, sources: sources}); alone != round.alone {
+			t.Errorf("at %v a file is alone: %v", round.at, alone)
+		}
+	}
+}
