@@ -9,6 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/crew"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/commit"
@@ -22,7 +23,7 @@ func twoNames() (owner, other string) { return "x", "y" }
 func (s *scene) giveBand(name string) {
 	_, err := s.catalog.Commit(s.t.Context(), catalog.Txn{Then: []catalog.Op{
 		catalog.Put(MemberPrefix+name, nil),
-		catalog.Put(crew.ReportPrefix+name, crew.Report{Share: crew.FullShare}.Encode()),
+		catalog.Put(crew.ReportPrefix+name, crew.Report{Share: health.FullShare}.Encode()),
 		catalog.Put(crew.PlanKey, crew.Plan{0: {Owner: name}}.Encode()),
 	}})
 	s.must(err)

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/crew"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
@@ -15,7 +15,7 @@ const (
 	// forgetAfter makes that four times as long. It then gets shareStep more in each stepEvery.
 	firstRest, maxRest = 15 * time.Second, 30 * time.Minute
 	forgetAfter        = 10 * time.Minute
-	shareStep          = crew.FullShare / 2
+	shareStep          = health.FullShare / 2
 	stepEvery          = 30 * time.Second
 
 	// A band that is taken maxTakes times within takesMemory would be overdue anywhere, and stays where it is.
@@ -37,7 +37,7 @@ type standing struct {
 }
 
 func newStanding(name string, first *duties) *standing {
-	return &standing{name: name, last: first, takes: map[index.Band][]time.Time{}, percent: crew.FullShare, rest: firstRest}
+	return &standing{name: name, last: first, takes: map[index.Band][]time.Time{}, percent: health.FullShare, rest: firstRest}
 }
 
 // observe takes in the newest duties. A compactor's share falls with the part of its load that was taken.
@@ -91,14 +91,14 @@ func (s *standing) share() int {
 func (s *standing) isRested() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.percent < crew.FullShare && time.Now().After(s.riseAt)
+	return s.percent < health.FullShare && time.Now().After(s.riseAt)
 }
 
 func (s *standing) rise() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Now().After(s.riseAt) { // it may have fallen again meanwhile
-		s.percent = min(s.percent+shareStep, crew.FullShare)
+		s.percent = min(s.percent+shareStep, health.FullShare)
 		s.raisedAt = time.Now()
 		s.riseAt = s.raisedAt.Add(stepEvery)
 	}

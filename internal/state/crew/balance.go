@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
 
@@ -52,7 +53,7 @@ func (v View) worstStrain(owners map[index.Band]string) (worst int64) {
 	}
 	shares := v.shares()
 	for name, load := range v.loads(owners) {
-		if bands[name] > 1 || shares[name] < FullShare {
+		if bands[name] > 1 || shares[name] < health.FullShare {
 			worst = max(worst, strain(load, shares[name]))
 		}
 	}
@@ -77,7 +78,7 @@ func (v View) keepNames(dealt, before map[index.Band]string) {
 	shares := v.shares()
 	kept := map[match]int64{}
 	for band, run := range dealt {
-		if shares[run] == FullShare && shares[before[band]] == FullShare {
+		if shares[run] == health.FullShare && shares[before[band]] == health.FullShare {
 			kept[match{run, before[band]}] += v.Weights[band]
 		}
 	}
@@ -92,7 +93,7 @@ func (v View) keepNames(dealt, before map[index.Band]string) {
 		}
 	}
 
-	healthy := slices.DeleteFunc(slices.Sorted(maps.Keys(shares)), func(name string) bool { return shares[name] < FullShare })
+	healthy := slices.DeleteFunc(slices.Sorted(maps.Keys(shares)), func(name string) bool { return shares[name] < health.FullShare })
 	free := slices.DeleteFunc(slices.Clone(healthy), func(name string) bool { return used[name] })
 	for _, run := range healthy {
 		if renamed[run] == "" {

@@ -15,11 +15,9 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
-
-// FullShare is a healthy compactor's, in percent.
-const FullShare = 100
 
 // A View is all that the rules go by. Compactors that have the same one get the same answers.
 type View struct {
@@ -63,7 +61,7 @@ func (v View) shares() map[string]int {
 	}
 	if len(shares) == 0 {
 		for name := range v.Members {
-			shares[name] = FullShare
+			shares[name] = health.FullShare
 		}
 	}
 	return shares
@@ -114,7 +112,7 @@ func (v View) deal(owners map[index.Band]string) {
 			load := loads[name]
 			for len(left) > 0 {
 				// A band cannot be divided, so a healthy member takes one of any weight.
-				unused := load == 0 && shares[name] == FullShare
+				unused := load == 0 && shares[name] == health.FullShare
 				load += v.Weights[left[0]]
 				if !unused && strain(load, shares[name]) > limit {
 					break
@@ -130,4 +128,4 @@ func (v View) deal(owners map[index.Band]string) {
 }
 
 // strain is a load as it would be for a member with a full share.
-func strain(load int64, share int) int64 { return load * FullShare / int64(max(share, 1)) }
+func strain(load int64, share int) int64 { return load * health.FullShare / int64(max(share, 1)) }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
 
@@ -17,7 +18,7 @@ func nameOf(i int) string { return fmt.Sprint("compactor-", i) }
 func viewOf(n int) View {
 	v := View{Weights: map[index.Band]int64{}, Members: map[string]Report{}}
 	for i := range n {
-		v.Members[nameOf(i)] = Report{Share: FullShare}
+		v.Members[nameOf(i)] = Report{Share: health.FullShare}
 	}
 	for band := range index.Band(63) {
 		v.Weights[band] = light
@@ -84,7 +85,7 @@ func TestNoOtherBandMovesWhenACompactorLeaves(t *testing.T) {
 func TestANewCompactorGetsItsShareAndTheOthersKeepMostOfTheirs(t *testing.T) {
 	v := settled(3)
 	before := v.Owners()
-	v.Members[nameOf(3)] = Report{Share: FullShare}
+	v.Members[nameOf(3)] = Report{Share: health.FullShare}
 	v.Plan, _ = v.Balance()
 	after := v.Owners()
 	for name := range v.Members {
@@ -101,7 +102,7 @@ func TestReturningCompactorGetsItsShareAndNoHeavyBand(t *testing.T) {
 		v := viewOf(4)
 		v.Members[nameOf(0)] = Report{Share: percent}
 		bands := len(bandsOf(v.Owners(), nameOf(0)))
-		if fair := len(v.Weights) * percent / (3*FullShare + percent); bands < fair/2 || bands > fair*3/2 {
+		if fair := len(v.Weights) * percent / (3*health.FullShare + percent); bands < fair/2 || bands > fair*3/2 {
 			t.Errorf("with a share of %d%% it has %d bands, where %d would be fair", percent, bands, fair)
 		}
 	}
@@ -135,7 +136,7 @@ func takeAll(v *View) (takes int) {
 func makeOverdue(v View, names ...string) {
 	owners := v.Owners()
 	for _, name := range names {
-		v.Members[name] = Report{Share: FullShare, Overdue: bandsOf(owners, name)}
+		v.Members[name] = Report{Share: health.FullShare, Overdue: bandsOf(owners, name)}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -121,7 +122,7 @@ func DecodeReport(value []byte) (r Report, ok bool) {
 	if reportFormat.Unmarshal(value, &r) != nil {
 		return Report{}, false
 	}
-	r.Share = min(max(r.Share, 0), FullShare)
+	r.Share = min(max(r.Share, 0), health.FullShare)
 	return r, true
 }
 
@@ -133,7 +134,7 @@ func ReadSlow(ctx context.Context, from catalog.Reader) (map[string]int, error) 
 	}
 	shares := map[string]int{}
 	for _, item := range view.Ranges[0] {
-		if r, ok := DecodeReport(item.Value); ok && r.Share < FullShare {
+		if r, ok := DecodeReport(item.Value); ok && r.Share < health.FullShare {
 			shares[strings.TrimPrefix(item.Key, ReportPrefix)] = r.Share
 		}
 	}

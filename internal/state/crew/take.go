@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
 
@@ -24,7 +25,7 @@ func (v View) Take(self string, owners map[index.Band]string, spent func(index.B
 			late = append(late, name)
 		}
 		switch {
-		case v.share(name) < FullShare:
+		case v.share(name) < health.FullShare:
 			slow++
 		case !isOverdue:
 			takers = append(takers, name)
@@ -43,7 +44,7 @@ func (v View) Take(self string, owners map[index.Band]string, spent func(index.B
 	fair := total / int64(max(1, len(v.Members)-max(slow, 1)))
 
 	for _, name := range late {
-		if v.share(name) == FullShare && slow >= max(1, len(v.Members)/slowShare) {
+		if v.share(name) == health.FullShare && slow >= max(1, len(v.Members)/slowShare) {
 			continue
 		}
 		load := loads[self]

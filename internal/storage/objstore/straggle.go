@@ -12,6 +12,11 @@ import (
 )
 
 const (
+	// StragglingAfter is the usual patience of a caller that could use another name. Hedges have had their chance by then.
+	StragglingAfter = 700 * time.Millisecond
+	// MaxNames are tried for one object at most.
+	MaxNames = 6
+
 	// stragglingPerMiB is added to a caller's patience.
 	stragglingPerMiB = 100 * time.Millisecond
 	// A call is no straggler until it has taken stragglingRatio times as long as any of the last few of its class.
@@ -46,14 +51,11 @@ func OnStraggling(ctx context.Context, patience time.Duration, tell func()) cont
 	return context.WithValue(ctx, impatienceKey{}, impatience{patience, tell})
 }
 
-// maxNames is how many Renaming tries.
-const maxNames = 6
-
 // Renaming calls write again for as long as it straggles, a few times at most. Each time it must take new names.
 // It grows more patient from the third try on, since the object may only be large.
 func Renaming(ctx context.Context, write func(context.Context) error) (err error) {
 	caller, _ := ctx.Value(impatienceKey{}).(impatience)
-	for try := range maxNames {
+	for try := range MaxNames {
 		if try >= 2 {
 			caller.patience += caller.patience / 2
 		}
