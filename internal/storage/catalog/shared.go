@@ -2,81 +2,97 @@ package catalog
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 )
 
-// shareOverlap is how long one request can hold up the next.
-const shareOverlap = 50 * time.Millisecond
+// shareWithin is how long a read waits for company. So a node sends a hundred requests a second at most for each revision.
+const shareWithin = 10 * time.Millisecond
 
-// Share returns a Reader that sends the reads of Latest which come while one is under way as one request.
-// Each still sees all that was acknowledged before it began.
-func Share(r Reader) Reader {
-	s := &shared{Reader: r}
-	s.next = NewFresh(s.send).Overlapping(shareOverlap)
-	return s
-}
+// Share returns a Reader that sends the reads of one revision which come close together as one request.
+// Each read of Latest still sees all that was acknowledged before it began.
+func Share(r Reader) Reader { return &shared{Reader: r, gathering: map[Revision]*sharedRequest{}} }
 
 type shared struct {
 	Reader
-	next *Fresh[struct{}]
 
-	mu      sync.Mutex
-	waiting []*sharedRead
+	mu        sync.Mutex
+	gathering map[Revision]*sharedRequest // not yet sent
 }
 
-type sharedRead struct {
-	ranges []Range
-	view   *View // once it has been read; guarded by shared.mu
+// A sharedRequest ends at the latest when all who wait for it have given up.
+type sharedRequest struct {
+	ranges         []Range
+	reads, waiting int // guarded by shared.mu, like ranges
+	cancel         context.CancelFunc
+
+	done chan struct{} // closed once the rest is set
+	view View
+	err  error
 }
 
 // Read implements Reader.
 func (s *shared) Read(ctx context.Context, at Revision, ranges ...Range) (View, error) {
-	if at != Latest {
-		return s.Reader.Read(ctx, at, ranges...)
+	request, first := s.join(ctx, at, ranges)
+	select {
+	case <-request.done:
+	case <-ctx.Done():
+		s.leave(at, request)
+		return View{}, ctx.Err()
 	}
-	read := &sharedRead{ranges: ranges}
-	s.mu.Lock()
-	s.waiting = append(s.waiting, read)
-	s.mu.Unlock()
-
-	_, _ = s.next.Get(ctx)
-
-	s.mu.Lock()
-	s.waiting = slices.DeleteFunc(s.waiting, func(other *sharedRead) bool { return other == read })
-	view := read.view
-	s.mu.Unlock()
-	if view != nil {
-		return *view, nil
+	switch end := first + len(ranges); {
+	case request.err == nil:
+		return View{Revision: request.view.Revision, Ranges: request.view.Ranges[first:end:end]}, nil
+	case request.reads == 1:
+		return View{}, request.err
 	}
 	// The fault may lie with another's keys, so each finds out its own.
-	return s.Reader.Read(ctx, Latest, ranges...)
+	return s.Reader.Read(ctx, at, ranges...)
 }
 
-func (s *shared) send(ctx context.Context) (struct{}, error) {
-	s.mu.Lock()
-	reads := s.waiting
-	s.waiting = nil
-	s.mu.Unlock()
-	if len(reads) == 0 {
-		return struct{}{}, nil
-	}
-	var ranges []Range
-	for _, read := range reads {
-		ranges = append(ranges, read.ranges...)
-	}
-	view, err := s.Reader.Read(ctx, Latest, ranges...)
-	if err != nil {
-		return struct{}{}, err
-	}
-
+// join returns the request that will have ranges, and where they begin in it.
+func (s *shared) join(ctx context.Context, at Revision, ranges []Range) (_ *sharedRequest, first int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, read := range reads {
-		n := len(read.ranges)
-		read.view = &View{Revision: view.Revision, Ranges: view.Ranges[:n:n]}
-		view.Ranges = view.Ranges[n:]
+	request := s.gathering[at]
+	if request == nil {
+		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		request = &sharedRequest{cancel: cancel, done: make(chan struct{})}
+		s.gathering[at] = request
+		time.AfterFunc(shareWithin, func() { s.send(ctx, at, request) })
 	}
-	return struct{}{}, nil
+	first = len(request.ranges)
+	request.ranges = append(request.ranges, ranges...)
+	request.reads++
+	request.waiting++
+	return request, first
+}
+
+func (s *shared) leave(at Revision, request *sharedRequest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	request.waiting--
+	if request.waiting == 0 {
+		s.close(at, request)
+		request.cancel()
+	}
+}
+
+// close lets no more reads join a request. The caller holds mu.
+func (s *shared) close(at Revision, request *sharedRequest) {
+	if s.gathering[at] == request {
+		delete(s.gathering, at)
+	}
+}
+
+func (s *shared) send(ctx context.Context, at Revision, request *sharedRequest) {
+	s.mu.Lock()
+	s.close(at, request)
+	s.mu.Unlock()
+
+	defer request.cancel()
+	if ctx.Err() == nil {
+		request.view, request.err = s.Reader.Read(ctx, at, request.ranges...)
+		close(request.done)
+	}
 }
