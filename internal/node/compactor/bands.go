@@ -116,7 +116,7 @@ func (b *bands) Run(ctx context.Context) {
 			b.stints[band] = s
 			wg.Go(func() { b.folder.Run(ctx, band, &s.progress) })
 			for _, t := range b.roster.topics.Current().All() {
-				if firstBand(t) == band && lastBand(t) != band { // so other bands' files may be waiting
+				if index.FirstBand(t) == band && index.SpansBands(t) { // so other bands' files may be waiting
 					b.committer.Nudge(t.ID)
 				}
 			}
@@ -164,7 +164,7 @@ func (b *bands) startable(d *duties) (ready []index.Band) {
 		if !known {
 			since = time.Now()
 		}
-		taken := d.Plan[band].TakenFrom != "" && b.standing.isLate(band)
+		taken := d.Plan[band].TakenFrom != "" && b.standing.isJustTaken(band)
 		if !taken && b.roster.heldByAnother(band) && time.Since(since) < fold.Late {
 			awaited[band] = since
 		} else {
@@ -206,23 +206,28 @@ func (b *bands) measure(d *duties) map[index.Band]int64 {
 }
 
 func (b *bands) updateReport(d *duties) {
-	late, overdue := map[index.Band]bool{}, map[index.Band]bool{}
+	lateness := map[index.Band]fold.Lateness{}
 	for band, s := range b.stints {
-		late[band], overdue[band] = s.progress.Lateness()
+		if d.owners[band] == b.roster.name {
+			lateness[band] = s.progress.Lateness()
+		}
+		if lateness[band] != fold.OnTime {
+			b.lateAt.Store(new(time.Now()))
+		}
 	}
 	for _, id := range b.committer.Overdue() {
 		// The folds of a table in one band speak for it. Among thousands of those, some commit is always unlucky.
-		if t := b.roster.topics.Current().ByID(id); t != nil && firstBand(t) != lastBand(t) {
-			overdue[firstBand(t)] = true
+		t := b.roster.topics.Current().ByID(id)
+		if t != nil && index.SpansBands(t) && d.owners[index.FirstBand(t)] == b.roster.name {
+			lateness[index.FirstBand(t)] = max(lateness[index.FirstBand(t)], fold.Overdue)
 		}
 	}
-	own := func(bands map[index.Band]bool) []index.Band {
-		maps.DeleteFunc(bands, func(band index.Band, is bool) bool { return !is || d.owners[band] != b.roster.name })
-		return slices.Sorted(maps.Keys(bands))
-	}
-	report := crew.Report{Share: b.standing.share(), Bands: slices.Sorted(maps.Keys(b.stints)), Late: own(late), Overdue: own(overdue)}
-	if len(report.Late) > 0 {
-		b.lateAt.Store(new(time.Now()))
+	report := crew.Report{Share: b.standing.share(), Bands: slices.Sorted(maps.Keys(b.stints))}
+	for _, band := range slices.Sorted(maps.Keys(lateness)) {
+		if lateness[band] >= fold.Overdue {
+			report.Overdue = append(report.Overdue, band)
+		}
+		report.Urgent = report.Urgent || lateness[band] == fold.Urgent && d.IsRationSpent()
 	}
 	b.report.Store(new(report.Encode()))
 	wake.Notify(b.reported)

@@ -260,18 +260,7 @@ func (r *roster) OwnsTable(t *topic.Topic) bool {
 	r.mu.Lock()
 	paused := r.paused[t.ID]
 	r.mu.Unlock()
-	return !paused && r.OwnsBand(firstBand(t))
-}
-
-// firstBand is the one with which a table's commits go. So a small table is committed where it is folded.
-func firstBand(t *topic.Topic) index.Band {
-	first, _ := t.Place(0)
-	return index.BandOf(first)
-}
-
-func lastBand(t *topic.Topic) index.Band {
-	last, _ := t.Place(t.Partitions - 1)
-	return index.BandOf(last)
+	return !paused && r.OwnsBand(index.FirstBand(t))
 }
 
 // Owns reports whether this compactor should do the job that key names.

@@ -1,7 +1,6 @@
 package compactor
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -104,13 +103,12 @@ func (s *standing) rise() {
 	}
 }
 
-// isLate reports whether a band's round is late, or it has been taken so lately that its new owner is at the first round.
-func (s *standing) isLate(band index.Band) bool {
+// isJustTaken reports whether a band has been taken so lately that its new owner is at the first round.
+func (s *standing) isJustTaken(band index.Band) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	times := s.takes[band]
-	justTaken := len(times) > 0 && time.Since(times[len(times)-1]) < fold.Late
-	return justTaken || slices.Contains(s.last.Members[s.last.owners[band]].Late, band)
+	return len(times) > 0 && time.Since(times[len(times)-1]) < fold.Late
 }
 
 func (s *standing) isSpent(band index.Band) bool {

@@ -179,6 +179,23 @@ func TestUnderOverloadAtMostAThirdLoseTheirBands(t *testing.T) {
 	}
 }
 
+func TestUrgentBandsAreTakenEvenOnceAThirdHaveLostWork(t *testing.T) {
+	v := settled(9)
+	makeOverdue(v, nameOf(0), nameOf(1), nameOf(2), nameOf(3))
+	takeAll(&v)
+	last := nameOf(3)
+	if !v.IsRationSpent() || v.loads(v.Owners())[last] == 0 {
+		t.Fatalf("the plan is %v", v.Plan)
+	}
+	report := v.Members[last]
+	report.Urgent = true
+	v.Members[last] = report
+	takeAll(&v)
+	if v.loads(v.Owners())[last] > 0 {
+		t.Errorf("the plan is %v", v.Plan)
+	}
+}
+
 func TestASpentBandStays(t *testing.T) {
 	v := settled(4)
 	makeOverdue(v, nameOf(0))

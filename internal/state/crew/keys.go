@@ -109,9 +109,10 @@ type Report struct {
 	Share int `json:"share"`
 	// Bands are those in which it may be folding, in order. Their next owner waits for that to end.
 	Bands []index.Band `json:"bands,omitempty"`
-	// Late are those of its own for which a commit had better wait, and Overdue those that another had better take.
-	Late    []index.Band `json:"late,omitempty"`
+	// Overdue are those of its own that another had better take.
 	Overdue []index.Band `json:"overdue,omitempty"`
+	// Urgent says that one of those is making its tables late already. It is only said once View.IsRationSpent.
+	Urgent bool `json:"urgent,omitempty"`
 }
 
 // Encode returns the Report's stored form.

@@ -10,7 +10,28 @@ import (
 )
 
 // One in slowShare members at most may have lost work for being slow. If more seem so, the fault is not theirs.
+// But those may only have been unlucky, so as many again may lose work that is urgent.
 const slowShare = 3
+
+// ration returns how many members may be slow before one with this report no longer loses work.
+func (v View) ration(r Report) int {
+	if r.Urgent {
+		return max(1, 2*len(v.Members)/slowShare)
+	}
+	return max(1, len(v.Members)/slowShare)
+}
+
+// IsRationSpent reports whether only urgent work may still be taken from a healthy member.
+func (v View) IsRationSpent() bool { return v.countSlow() >= v.ration(Report{}) }
+
+func (v View) countSlow() (slow int) {
+	for name := range v.Members {
+		if v.share(name) < health.FullShare {
+			slow++
+		}
+	}
+	return slow
+}
 
 // Take returns the plan in which a member has taken overdue bands, if there are any that it may.
 // turn is how many others should have the chance first: those with less load.
@@ -18,16 +39,12 @@ const slowShare = 3
 // spent tells the bands that were overdue wherever they went, and stay where they are.
 func (v View) Take(self string, owners map[index.Band]string, spent func(index.Band) bool) (next Plan, turn int, ok bool) {
 	var takers, late []string
-	slow := 0
+	slow := v.countSlow()
 	for _, name := range slices.Sorted(maps.Keys(v.Members)) {
-		isOverdue := len(v.Members[name].Overdue) > 0
-		if isOverdue {
-			late = append(late, name)
-		}
 		switch {
-		case v.share(name) < health.FullShare:
-			slow++
-		case !isOverdue:
+		case len(v.Members[name].Overdue) > 0:
+			late = append(late, name)
+		case v.share(name) == health.FullShare:
 			takers = append(takers, name)
 		}
 	}
@@ -44,7 +61,7 @@ func (v View) Take(self string, owners map[index.Band]string, spent func(index.B
 	fair := total / int64(max(1, len(v.Members)-max(slow, 1)))
 
 	for _, name := range late {
-		if v.share(name) == health.FullShare && slow >= max(1, len(v.Members)/slowShare) {
+		if v.share(name) == health.FullShare && slow >= v.ration(v.Members[name]) {
 			continue
 		}
 		load := loads[self]

@@ -52,14 +52,16 @@ func ReadTable(ctx context.Context, cat catalog.Reader, id topic.ID) (*Table, er
 	return DecodeTable(id, view.Ranges)
 }
 
-// Reread is ReadTable for one who has read the table before. It neither fetches
+// Reread is ReadTable for one who has read the table before, and also returns its Rest. It neither fetches
 // nor decodes a layout that is the same, which is most of a small table's bytes.
-func (t *Table) Reread(ctx context.Context, cat catalog.Reader) (*Table, error) {
-	view, err := cat.Read(ctx, catalog.Latest, t.sparingLayout(Ranges(t.ID))...)
+func (t *Table) Reread(ctx context.Context, cat catalog.Reader) (*Table, Rest, error) {
+	rest := RestRanges(t.ID)
+	view, err := cat.Read(ctx, catalog.Latest, slices.Concat(rest, t.sparingLayout(Ranges(t.ID)))...)
 	if err != nil {
-		return nil, err
+		return nil, Rest{}, err
 	}
-	return t.Redecode(ctx, cat, view.Revision, view.Ranges)
+	next, err := t.Redecode(ctx, cat, view.Revision, view.Ranges[len(rest):])
+	return next, DecodeRest(view), err
 }
 
 // BandRanges returns the keys with which Redecode reads t again, for one band.

@@ -89,7 +89,7 @@ func (tb *table) rebuild(ctx context.Context, set *topic.Set, t *topic.Topic, ba
 	next := *base.Root
 	next.Iceberg = state
 	next.Commits++
-	if err := tb.swap(ctx, base.Root, &next, nil, state.Generation(), set.Unchanged(t)); err != nil {
+	if err := tb.swap(ctx, base.Root, &next, nil, nil, state.Generation(), set.Unchanged(t)); err != nil {
 		return fmt.Errorf("committing rebuilt Iceberg metadata: %w", err)
 	}
 	tb.damage.Store(nil)
@@ -187,7 +187,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 // forEachTakeover calls visit whenever a table has become the Committer's, until ctx ends.
 func (c *Committer) forEachTakeover(ctx context.Context, visit func(*topic.Topic)) {
 	var owned map[topic.ID]bool
-	for backoff.Sleep(ctx, pollEvery) == nil {
+	for backoff.Sleep(ctx, 2*pollEvery) == nil {
 		before := owned
 		owned = make(map[topic.ID]bool, len(before))
 		for _, t := range c.Topics.Current().All() {

@@ -16,10 +16,11 @@ const maxRebases = 16
 //
 // DeleteRecords swaps the root too, and may do so more often than a commit can upload.
 // So a commit that loses only to that keeps its uploads, and takes over the new starts.
-func (tb *table) swap(ctx context.Context, base, next *index.Root, done []*index.Proposal, oldest cluster.Generation, guards ...catalog.Cond) error {
+func (tb *table) swap(ctx context.Context, base, next *index.Root, done []*index.Proposal, also []catalog.Op, oldest cluster.Generation, guards ...catalog.Cond) error {
 	for rebases := 0; ; rebases++ {
 		txn := base.Swap(tb.id, next, done)
 		txn.If = append(txn.If, guards...)
+		txn.Then = append(txn.Then, also...)
 		_, outcome := tb.Cluster.Commit(ctx, oldest, txn)
 		if !errors.Is(outcome, catalog.ErrConflict) || rebases == maxRebases {
 			return outcome

@@ -19,6 +19,8 @@ func TestRoundsInAnHour(t *testing.T) {
 	}{
 		"several bands":                {1000, nil, 50, 1000, 1440},
 		"one band":                     {20, nil, 50, 1000, 720},
+		"one busy band":                {20, nil, 50, 500 << 10, 1440},
+		"one of some busy":             {20, nil, 300, 500 << 10, 720},
 		"one of many":                  {10, nil, 2000, 1000, 480},
 		"long lag":                     {20, long, 50, 1000, 4},
 		"long lag, but 64 MiB in 16 s": {20, long, 50, 4 << 20, 180},

@@ -12,6 +12,8 @@ const (
 	// A late round is overdue once it has also taken overdueRatio times what is usual for its band. Before
 	// that it will probably end sooner than another compactor could do it.
 	overdueRatio = 2
+	// A round that takes urgentAfter more than Late leaves its tables ten seconds behind.
+	urgentAfter = 2 * time.Second
 	// usualWeight is how many rounds the usual time remembers, roughly.
 	usualWeight = 4
 )
@@ -40,6 +42,9 @@ type loop struct {
 	first  bool          // it has yet to propose
 	missed bool          // this round has been late
 	misses int           // so have this many before it, in a row
+
+	began    time.Time     // its round
+	lastTook time.Duration // the one before
 }
 
 // Finish lets no more rounds begin, and reports whether the last has ended.
@@ -55,21 +60,47 @@ func (p *Progress) Finish() (ended bool) {
 	return true
 }
 
-// Lateness reports whether a round is late, and whether it is overdue, so that another compactor had better do it.
+// A Lateness is how badly a band is behind.
+type Lateness int
+
+// Each includes those before it.
+const (
+	OnTime  Lateness = iota
+	Delayed          // a round has gone for Late without a file
+	Overdue          // so that another compactor had better do it
+	Urgent           // and its tables are late already
+)
+
+// Lateness judges the band's rounds.
 //
-// A band whose last two rounds were late is both, so the answer does not change with every round
+// A band whose last two rounds were late is overdue, so the answer does not change with every round
 // under overload. A costly table does not count, since it would be no quicker elsewhere.
-func (p *Progress) Lateness() (late, overdue bool) {
+func (p *Progress) Lateness() (worst Lateness) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for b, l := range p.loops {
-		if b.isCostly() {
-			continue
+		if !b.isCostly() {
+			worst = max(worst, l.lateness())
 		}
-		late = late || l.misses >= 2 || l.isLate()
-		overdue = overdue || l.misses >= 2 || l.isLate() && time.Since(l.since) > overdueRatio*l.usual
 	}
-	return late, overdue
+	return worst
+}
+
+func (l *loop) lateness() Lateness {
+	overdue := l.misses >= 2 || l.isLate() && time.Since(l.since) > overdueRatio*l.usual
+	longest := l.lastTook
+	if !l.since.IsZero() {
+		longest = max(longest, time.Since(l.began))
+	}
+	switch {
+	case overdue && longest > l.limit+urgentAfter:
+		return Urgent
+	case overdue:
+		return Overdue
+	case l.isLate():
+		return Delayed
+	}
+	return OnTime
 }
 
 func (l *loop) isLate() bool { return !l.since.IsZero() && time.Since(l.since) > l.limit }
@@ -91,6 +122,7 @@ func (p *Progress) beginRound(b *band) bool {
 		}
 	}
 	p.loops[b].since = time.Now()
+	p.loops[b].began = time.Now()
 	p.loops[b].first = true
 	return true
 }
@@ -120,6 +152,7 @@ func (p *Progress) endRound(b *band) {
 		l.misses = 0
 	}
 	l.missed = false
+	l.lastTook = time.Since(l.began)
 	l.since = time.Time{}
 }
 
