@@ -44,7 +44,10 @@ func TestAListingThatSkipsAheadAsksOnlyForTheRangesThatItReaches(t *testing.T) {
 			asked.Store(asked.Load().(string) + c.Name + " ")
 			return do()
 		})
-		for range ListAfter(t.Context(), r, "log/", "log/7/g~") {
+		for _, err := range ListAfter(t.Context(), r, "log/", "log/7/g~") {
+			if err != nil {
+				t.Fatal(err)
+			}
 			break
 		}
 		if asked.Load() != "log/7/ log/8/ " {
@@ -66,7 +69,10 @@ func TestOnlyAListingOfEveryBucketProvesThatBytesAreGone(t *testing.T) {
 		}
 		r.delay(2, 10*thirdPatience)
 		var left []Object
-		for o := range r.List(FromEveryBucket(t.Context()), "log/") {
+		for o, err := range r.List(FromEveryBucket(t.Context()), "log/") {
+			if err != nil {
+				t.Fatal(err)
+			}
 			left = append(left, o)
 		}
 		if len(left) != 1 || left[0].Name != "log/0/erased" {
