@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// aheadGenerations is how early a link is stored. It leaves the main bucket time for a hedge or two.
+	aheadGenerations = 2
 	// aheadGap is how many numbers are left for the segments until the next generation. Numbers need not be dense.
 	aheadGap = 1024
 	// aheadTimeout ends a link that would be too late. The segment that needs it then stores it.

@@ -96,8 +96,8 @@ func (w *Writer) Name(late bool) string {
 	default:
 		s.last = place{Generation: current, Number: s.last.Number + 1}
 	}
-	if current-s.last.Generation == lag {
-		w.planAhead(s, current+1)
+	if next := s.last.Generation + lag + 1; next <= current+aheadGenerations {
+		w.planAhead(s, next)
 	}
 	return segmentName(s.id.token, s.last, late)
 }
