@@ -11,7 +11,7 @@ Those bytes say which producer sent which offsets. Readers and folds never look 
 A claim with 512 such bytes or more is committed *lean*: without them, and with a pointer to its trailer and the claim's checksum.
 The order of claim, PUT, commit and answer has not changed, nor has the claim. So rolling forward reads what it did, and commits whole entries.
 
-One invariant carries the rest: **the claim of every lean entry in the catalog is in the bucket.** All who need one call `lane.Log.ReadClaims`.
+One invariant carries the rest: **the claim of every lean entry after its lanes' checkpoints is in the bucket.** Others stay for the grace period, an hour at most, as trails do. All who need one call `lane.Log.ReadClaims`.
 
 | Who | Does |
 |---|---|
@@ -51,12 +51,13 @@ All of these were argued, and only the codes were measured.
 
 - **A claim has one copy fewer.** If every copy of a segment's trailer is lost before its checkpoint, and the sequencer too, the producers of all its lanes are held. Before, the catalog had them. So a lean entry is followed by a checkpoint within a minute, or 15 s if the band goes quiet, unless its table is far behind.
 - **A takeover depends on hundreds of objects, and not on one.** If a part of the store hangs at that moment and segments have no twins, the lanes are refused until it answers. That is a known issue.
-- A segment may stay two minutes longer. One whose needed trailer is damaged stays until its entry is trimmed, which in a quiet band takes 25 hours.
+- A segment may stay two minutes longer. One whose needed trailer is damaged stays until a checkpoint or a repair has passed its entry.
 - The sweep reads all entries in each pass, and stops at any that is damaged. It used to read only those that a table lacked.
 - Spans and skips still grow with transactions and duplicates, since readers need them.
 
 ## Wrong guesses
 
+- That the sweep could keep the claim of every entry in the catalog. The newest is never trimmed, so each quiet band kept saved trailers for a day, and `tarn check` called them unnamed. The test of an empty bucket after faults found it.
 - That packing would not be needed. Lean entries were sized in a cluster that was seconds old, when a first offset takes two bytes.
 - That a segment's first claim is in it. The first of each takeover is late, which a test of the sweep found out.
 - The first reader asked for the saved trailer once, before the other copies. The sweep can save it and delete those in between, so it is now asked for last as well. The model has that rule.

@@ -12,9 +12,9 @@ const (
 	PointAtCarrier   Rule = "a lean entry points at the object that has its claim, which may be a late one"
 	PointerFenced    Rule = "its commit compares that object with the horizon"
 	KeepPointedAt    Rule = "the sweep saves a trailer that an entry points at, before it deletes the segment"
-	KeepSaved        Rule = "it keeps a saved trailer while the entry is in the catalog"
+	KeepSaved        Rule = "it keeps a saved trailer until a checkpoint covers the entry"
 	HorizonFirst     Rule = "it reads the horizon before the entries"
-	ImageBeforeClaim Rule = "it deletes a trimmed entry's claim only once an image has the checkpoint"
+	ImageBeforeClaim Rule = "it deletes a covered entry's claim only once an image has the checkpoint"
 	SavedReadLast    Rule = "a reader asks for the saved trailer after the segment"
 	WholeTrail       Rule = "a checkpoint puts the claims of what it trims into the trail"
 	NoGuess          Rule = "a lane that lacks a claim since its checkpoint does not load"
@@ -33,7 +33,8 @@ type leanEntry struct {
 	carrier, saved  bool // the objects that have its claim now
 	put, old        bool // the carrier has been stored; the horizon has passed it
 	pointsElsewhere bool
-	inTrail, lost   bool
+	lost            bool
+	leftOut         bool // of the trail, though the bucket had it
 }
 
 // A leanPass is one sweeper's pass, as far as it has got.
@@ -109,7 +110,7 @@ func (m Lean) writeSteps(s *leanState, next stepsOf[leanState]) {
 	if i := s.trimmed; i < s.checkpoint {
 		n := next.step("trim", i)
 		n.trimmed++
-		n.entries[i].inTrail = s.entries[i].isReadable() && m.keeps(WholeTrail)
+		n.entries[i].leftOut = s.entries[i].isReadable() && !m.keeps(WholeTrail)
 	}
 	next.step("store an image", 0).imaged = s.checkpoint
 }
@@ -129,7 +130,7 @@ func (m Lean) passSteps(s *leanState, who int8, next stepsOf[leanState]) {
 	case p.step < passReadBoth:
 		n := &next.step("read the entries", who).passes[who]
 		n.step++
-		for i := s.trimmed; i < s.committed; i++ {
+		for i := s.checkpoint; i < s.committed; i++ {
 			n.needed[i] = true
 		}
 	case p.step == passReadBoth:
@@ -193,8 +194,8 @@ func (m Lean) loadSteps(s *leanState, next stepsOf[leanState]) {
 		n.load.at++
 		n.load.skipped = true
 	default:
-		// One that has been trimmed meanwhile only makes the lane read the catalog again.
-		n.falseAlarm = !e.lost && l.at >= s.trimmed
+		// One that a checkpoint has covered meanwhile only makes the lane read the catalog again.
+		n.falseAlarm = !e.lost && l.at >= s.checkpoint
 		n.load = leanLoad{}
 	}
 }
@@ -203,11 +204,11 @@ func (m Lean) check(s *leanState) error {
 	for i, e := range s.entries[:s.committed] {
 		switch i := int8(i); {
 		case e.lost:
-		case i >= s.trimmed && !e.isReadable():
-			return fmt.Errorf("entry %d is in the catalog, and its claim is gone", i)
+		case i >= s.checkpoint && !e.isReadable():
+			return fmt.Errorf("entry %d is after the checkpoint, and its claim is gone", i)
 		case i >= s.imaged && !e.isReadable():
 			return fmt.Errorf("a restore would lack the producers of entry %d", i)
-		case i < s.trimmed && !e.inTrail:
+		case e.leftOut:
 			return fmt.Errorf("an old retry would not find entry %d", i)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -169,12 +170,31 @@ func TestTheSweepKeepsTheClaimsOfLeanEntries(t *testing.T) {
 		c.takeOver()
 		c.wantRetryGetsItsOffsets(1)
 
-		// Once checkpoints have trimmed the entries, their trailers go too.
+		// Once a checkpoint covers the entries their trailers go too, though the newest stays in the catalog.
 		early := c.saved()
-		c.produce(30)
+		c.produce(3)
+		time.Sleep(20 * time.Second)
 		c.foldAndSweep()
-		if len(early) != 2 || slices.ContainsFunc(c.saved(), func(name string) bool { return slices.Contains(early, name) }) {
+		if len(early) != 2 || len(c.saved()) > 0 {
 			c.t.Errorf("%v were saved, and %v are left", early, c.saved())
+		}
+		c.takeOver()
+		c.wantRetryGetsItsOffsets(4)
+		c.produce(20) // later checkpoints trim those entries without their claims
+	})
+}
+
+func TestACheckKnowsThatASavedTrailerIsNeeded(t *testing.T) {
+	withCrowd(t, func(c *crowd) {
+		audit := func() *check.Report {
+			return must(check.Run(c.ctx, check.Config{Catalog: c.Catalog, Store: c.Store, Bucket: tabletest.Bucket, Depth: check.Files}))
+		}
+		e := c.produce(2)
+		c.foldAndSweep()
+		with := audit()
+		c.Must(c.Store.Delete(c.ctx, e.Pointer.Saved()))
+		if without := audit(); with.Violations > 0 || without.Violations == 0 || without.UnnamedObjects < with.UnnamedObjects {
+			c.t.Errorf("with it:\n%swithout:\n%s", with.Summary(), without.Summary())
 		}
 	})
 }
@@ -227,9 +247,10 @@ func TestALeanEntryPointsAtItsLateClaim(t *testing.T) {
 func TestAnOldRetryIsTracedThroughLeanEntriesAndTheirTrail(t *testing.T) {
 	withCrowd(t, func(c *crowd) {
 		c.produce(30)
+		time.Sleep(20 * time.Second) // a checkpoint covers all, and leaves those in the catalog that are not folded
 		c.broker.stop()
 		c.fold(c.a)
-		c.Pass(2)
+		c.Pass(200)
 		// Trails last for the grace period, and segments less than that.
 		c.Must(gc.New(gc.Config{Catalog: c.Catalog, Store: c.Store, Cluster: c.Cluster, Grace: time.Hour, Logger: quiet}).SweepLog(c.ctx))
 		c.takeOver()

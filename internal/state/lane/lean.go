@@ -3,8 +3,8 @@ package lane
 // Which producer sent which batch is most of a claim, and only a lane's next sequencer, an old retry and a restore need it.
 // So the catalog gets a large claim as a lean entry: all that readers need, and a Pointer to the claim in the bucket.
 //
-// Invariant: the claim of every lean entry in the catalog is in the bucket. The sweep keeps the trailer that has it, and
-// a checkpoint puts it into the trail when it trims the entry. See journal/lean-entries.md.
+// Invariant: the sweep keeps the claim of every lean entry after its lanes' checkpoints. Any other stays for as long as a
+// trail does, and a checkpoint puts it into one when it trims the entry. See journal/lean-entries.md.
 
 import (
 	"encoding/binary"
