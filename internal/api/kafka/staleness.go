@@ -209,28 +209,40 @@ func (s *staleness) checkAway(ctx context.Context) error {
 }
 
 // changeTarget has do change one target, unless that could undo something newer than the request.
-//
-// Each commit compares what it was planned from, and the veto sees settings at least as new. So nothing comes between the two.
 func changeTarget(ctx context.Context, t target, do func(context.Context) error) error {
 	s := stalenessOf(ctx)
+	if err := do(s.guard(ctx, t)); err != nil || s == nil {
+		return err
+	}
+	s.noteOwn(t, s.c.server.settings().versionOf(t))
+	return nil
+}
+
+// guard returns the context for a change to a target. s may be nil.
+//
+// Each commit compares what it was planned from, and the veto sees settings at least as new. So nothing comes between the two.
+func (s *staleness) guard(ctx context.Context, t target) context.Context {
 	if s == nil {
-		return do(ctx)
+		return ctx
 	}
 	expected := s.base.versionOf(t)
-	err := do(cluster.WithVeto(ctx, func(context.Context) error {
+	return cluster.WithVeto(ctx, func(context.Context) error {
 		if s.c.listening.Load() || s.c.server.settings().versionOf(t) == expected {
 			return nil
 		}
 		return errOutdated
-	}))
-	if err != nil {
-		return err
+	})
+}
+
+// noteOwn follows a change that the connection has made. s may be nil.
+func (s *staleness) noteOwn(t target, left version) {
+	if s == nil {
+		return
 	}
 	if s.base.own == nil {
 		s.base.own = map[target]version{}
 	}
-	s.base.own[t] = s.c.server.settings().versionOf(t)
-	return nil
+	s.base.own[t] = left
 }
 
 // whileWanted is changeTarget for a target that no baseline has. It is changed only while the client is known to be there.

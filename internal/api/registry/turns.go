@@ -19,11 +19,21 @@ const (
 	maxParsingBySame = 2
 )
 
+// A registration that only waits for its commit gives its turn back, so that hundreds can share a
+// transaction. Those may keep maxCommittingBytes of text in all, which is less than one large schema has.
+const (
+	maxCommittingBytes = 512 << 10
+	minCommittingBytes = 1 << 10
+)
+
 type turns struct {
 	all chan struct{}
 
 	mu       sync.Mutex
 	bySender map[string]*senderTurns
+	// committing has at most one for a subject. A second would be compared with the first while all changes wait.
+	committing      map[string]bool
+	committingBytes int
 }
 
 type senderTurns struct {
@@ -32,24 +42,74 @@ type senderTurns struct {
 }
 
 func newTurns() *turns {
-	return &turns{all: make(chan struct{}, maxParsing), bySender: map[string]*senderTurns{}}
+	return &turns{all: make(chan struct{}, maxParsing), bySender: map[string]*senderTurns{}, committing: map[string]bool{}}
 }
 
+// A turn is one request's.
+type turn struct {
+	of        *turns
+	held      []chan struct{}
+	bodyBytes int
+	synced    bool // the schemas were read after the request came
+	// leaveCommitting is nil until it has been given back early.
+	leaveCommitting func()
+}
+
+type turnKey struct{}
+
 // run calls do in the sender's turn. It fails if ctx ends first.
-func (t *turns) run(ctx context.Context, sender string, do func()) error {
+func (t *turns) run(ctx context.Context, sender string, do func(*turn)) error {
 	own := t.enter(sender)
 	defer t.leave(sender)
+	mine := &turn{of: t}
+	defer mine.end()
 	for _, queue := range []chan struct{}{own, t.all} {
 		select {
 		case queue <- struct{}{}:
-			defer func() { <-queue }()
+			mine.held = append(mine.held, queue)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	do()
+	do(mine)
 	return nil
 }
+
+func (t *turn) giveBack() {
+	for _, queue := range t.held {
+		<-queue
+	}
+	t.held = nil
+}
+
+func (t *turn) end() {
+	t.giveBack()
+	if t.leaveCommitting != nil {
+		t.leaveCommitting()
+	}
+}
+
+// awaitCommit gives the turn back, if there is room for the request to wait without it.
+func (t *turn) awaitCommit(subject string, textBytes int) {
+	all, bytes := t.of, max(textBytes, t.bodyBytes, minCommittingBytes)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.committing[subject] || all.committingBytes+bytes > maxCommittingBytes {
+		return
+	}
+	all.committing[subject] = true
+	all.committingBytes += bytes
+	t.leaveCommitting = func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		delete(all.committing, subject)
+		all.committingBytes -= bytes
+	}
+	t.giveBack()
+}
+
+// turnOf returns the turn of a request that parsesSchemas.
+func turnOf(r *http.Request) *turn { return r.Context().Value(turnKey{}).(*turn) }
 
 func (t *turns) enter(sender string) chan struct{} {
 	t.mu.Lock()
@@ -84,11 +144,19 @@ func (h *handler) inTurn(op operation, r *http.Request) (body any, err error) {
 	sent, _ := io.ReadAll(r.Body)
 	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(sent), r.Body))
 
+	// Nor must a round trip, which all who wait can share. If it fails, op makes its own.
+	synced := h.Schemas.Sync(r.Context()) == nil
+
 	sender, _, _ := net.SplitHostPort(r.RemoteAddr)
 	if h.secured {
 		sender = gate.CallerOf(r).Session.User()
 	}
-	if h.turns.run(r.Context(), sender, func() { body, err = op(r) }) != nil {
+	answer := func(t *turn) {
+		t.bodyBytes = len(sent)
+		t.synced = synced
+		body, err = op(r.WithContext(context.WithValue(r.Context(), turnKey{}, t)))
+	}
+	if h.turns.run(r.Context(), sender, answer) != nil {
 		return nil, fail(codeTimeout, "too many schemas are waiting to be parsed, or the catalog is slow; nothing was changed, so try again")
 	}
 	return body, err

@@ -15,7 +15,7 @@ func TestAFloodOfSchemasLeavesTurnsForOthers(t *testing.T) {
 		var running atomic.Int32
 		for _, sender := range []string{"eve", "mallory", "trudy"} {
 			for range 100 {
-				go turns.run(ctx, sender, func() {
+				go turns.run(ctx, sender, func(*turn) {
 					running.Add(1)
 					time.Sleep(time.Second)
 					running.Add(-1)
@@ -28,7 +28,7 @@ func TestAFloodOfSchemasLeavesTurnsForOthers(t *testing.T) {
 		}
 
 		began := time.Now()
-		if err := turns.run(ctx, "alice", func() {}); err != nil || time.Since(began) > time.Second {
+		if err := turns.run(ctx, "alice", func(*turn) {}); err != nil || time.Since(began) > time.Second {
 			t.Errorf("a bystander waited %v: %v", time.Since(began), err)
 		}
 

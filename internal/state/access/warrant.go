@@ -73,6 +73,17 @@ func (w *Warrant) Renew() error {
 	return nil
 }
 
+// Detach ends a part of the request whose commit comes later. It returns a Warrant with the rights that
+// the part has used, which is only for Check and Guard. w forgets them, so losing one refuses no other part.
+func (w *Warrant) Detach() *Warrant {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	part := &Warrant{session: w.session, rights: w.rights, used: w.used}
+	w.used = nil
+	w.sound = 0
+	return part
+}
+
 func (w *Warrant) noting(source *Rights) *Rights {
 	return &Rights{super: source.super, acls: source.acls, warrant: w, source: source}
 }

@@ -23,6 +23,11 @@ type Draft struct {
 	// MayUse, if set, is asked about each subject that the schema needs, directly or not.
 	// Messages about a draft quote those, and a table shows their fields.
 	MayUse func(subject string) error
+	// Synced says that the caller has synced the Registry since the draft came, so that Register need not.
+	Synced bool
+	// Checked, if set, is called when Register has parsed and compared it, and waits only
+	// for the commit. It is told from how much text the parsed form comes that is kept until then.
+	Checked func(textBytes int)
 
 	// Only a subject in Import mode takes these.
 	ID      ID

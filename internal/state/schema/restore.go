@@ -65,8 +65,10 @@ func Merge(earlier, later []catalog.Item) []catalog.Item {
 	known := new(Set).next(earlier).byID
 	isLost := func(id ID) bool { return known[id] == nil }
 
-	// A schema is written after all that it refers to.
-	byAge := func(a, b catalog.Item) int { return cmp.Compare(a.Revision, b.Revision) }
+	// A schema is written after all that it refers to, or together with them and under a higher id.
+	byAge := func(a, b catalog.Item) int {
+		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Key, b.Key))
+	}
 	for _, item := range slices.SortedFunc(slices.Values(later), byAge) {
 		schema := new(Schema)
 		if schemaFormat.Unmarshal(item.Value, schema) != nil || item.Key != idKey(schema.ID) {

@@ -1,7 +1,6 @@
 package topic
 
 import (
-	"errors"
 	"sync"
 	"time"
 )
@@ -68,8 +67,6 @@ func (r *Registry) ChangedSince(name string, moment time.Time) bool {
 // nameRest is how long a deleted topic's name is not given to another. So a node that has
 // read the topics within that time needs no read to know that no name has changed hands.
 const nameRest = time.Second
-
-var errResting = errors.New("a topic of that name has only just been deleted")
 
 // restLeft returns how long a topic of that name cannot be made yet, if that is positive.
 func (r *Registry) restLeft(name string) time.Duration {
