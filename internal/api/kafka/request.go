@@ -39,6 +39,8 @@ type request struct {
 
 	finished chan struct{} // if not nil, it is closed once the request is finished with
 
+	nextQueued *request // see requestQueue
+
 	busy           time.Duration // the work done for it, if its caller has quotas
 	throttleMillis int32
 
