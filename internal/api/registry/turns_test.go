@@ -15,11 +15,13 @@ func TestAFloodOfSchemasLeavesTurnsForOthers(t *testing.T) {
 		var running atomic.Int32
 		for _, sender := range []string{"eve", "mallory", "trudy"} {
 			for range 100 {
-				go turns.run(ctx, sender, func(*turn) {
-					running.Add(1)
-					time.Sleep(time.Second)
-					running.Add(-1)
-				})
+				go func() {
+					_ = turns.run(ctx, sender, func(*turn) {
+						running.Add(1)
+						time.Sleep(time.Second)
+						running.Add(-1)
+					})
+				}()
 			}
 		}
 		synctest.Wait()
