@@ -26,7 +26,7 @@ Six brokers in three zones, two compactors and three members, at a fiftieth of t
 | Table lag at most, s | 8.2 | 10.3 | |
 
 Nothing grew faster than the counts, but the fixed costs of the small run flatter that. **All three large runs and one small one missed the promised second.** No other promise was broken.
-The large runs kept 14 to 16 of their 18 cores busy. Before [connections were made small](many-clients.md), their largest broker had 1,706 to 1,860 MiB.
+The large runs kept 14 to 16 of their 18 cores busy. Before [connections were made small](../many-clients.md), their largest broker had 1,706 to 1,860 MiB.
 
 At a fiftieth of the rate nearly every request has one event, so an event costs brokers 250 µs, and not 20. The profile is flat: a fifth is system calls.
 
