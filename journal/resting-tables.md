@@ -25,6 +25,9 @@ It used to list every proposal of the cluster. A chain that only waits for a mer
 
 **The sweep of tables** is divided by the first digits of their ids, [as was built before](set-aside/upkeep-at-scale.md#the-sweep-of-tables). A node reads its shares and the topics at one revision, so the rule of what may go is the same.
 
+**The sweep of the log** read every unfolded entry in each pass, which with resting tables is a minute of all bands: by our count nine million entries of lanes. Above 512 topics it now goes by the horizon and the bands' ends of 90 s before,
+and takes all later entries for unfolded without reading them. Segments stay that much longer. It still reads the entries that are in the catalog once, for their pointers.
+
 ## What it gained
 
 `go test ./internal/node/compactor -run ManyBusy -v -tables 5000 -tables-compactors 16 -tables-for 90s` runs real compactors in virtual time, on four cores, with 200,000 partitions by Zipf's law and a first load of some table every 2.5 s.
