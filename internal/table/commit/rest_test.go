@@ -16,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/table/commit"
 	"github.com/tarnhq/tarn/internal/table/live"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const foldEvery = 7500 * time.Millisecond
@@ -132,6 +133,7 @@ func TestAmongManyTablesOneThatNobodyLoadsCommitsSeldom(t *testing.T) {
 }
 
 func TestALoadGetsTheFilesThatWereLeftWaiting(t *testing.T) {
+	tier.Slow(t)
 	inCrowd(t, nil, func(c *crowd) {
 		c.foldUntilFilesWait()
 		if _, took := c.load(len(c.sent)); took > commit.Spacing+2*time.Second {
@@ -157,6 +159,7 @@ func TestALoadGetsTheFilesThatWereLeftWaiting(t *testing.T) {
 
 // DuckDB takes the snapshot of when its transaction began, which may be up to ten seconds before its load.
 func TestSnapshotsOfWaitingFilesAreFreshAndHaveNoRowsFromAfterTheirDates(t *testing.T) {
+	tier.Slow(t)
 	for files := range 9 { // so at each stage of a turn
 		t.Run(fmt.Sprint(files), func(t *testing.T) {
 			inCrowd(t, nil, func(c *crowd) {
@@ -198,6 +201,7 @@ func TestWithoutACompactorOnlyOneLoadWaitsForFiles(t *testing.T) {
 
 // Loads then no longer wait, so a Committer that had not heard would leave them behind.
 func TestNoFileWaitsOnceAnotherCompactorHasEndedTheRest(t *testing.T) {
+	tier.Slow(t)
 	inCrowd(t, nil, func(c *crowd) {
 		c.foldUntilFilesWait()
 		_, err := c.Catalog.Commit(c.t.Context(), catalog.Txn{Then: index.EndRest(c.topic.ID)})
@@ -210,6 +214,7 @@ func TestNoFileWaitsOnceAnotherCompactorHasEndedTheRest(t *testing.T) {
 }
 
 func TestALoadGetsWaitingFilesThoughTablesHaveBecomeFew(t *testing.T) {
+	tier.Slow(t)
 	inCrowd(t, nil, func(c *crowd) {
 		c.foldUntilFilesWait()
 		c.Must(c.Topics.Delete(c.t.Context(), c.Topics.Current().ByName("idle0").ID))
@@ -222,6 +227,7 @@ func TestALoadGetsWaitingFilesThoughTablesHaveBecomeFew(t *testing.T) {
 }
 
 func TestFilesThatComeQuicklyAreCommittedBeforeFoldingWouldStop(t *testing.T) {
+	tier.Slow(t)
 	const foldingStopsAt = 16
 	inCrowd(t, nil, func(c *crowd) {
 		for range 100 {
@@ -235,6 +241,7 @@ func TestFilesThatComeQuicklyAreCommittedBeforeFoldingWouldStop(t *testing.T) {
 }
 
 func TestATableDoesNotRestIfConsumersWouldNotice(t *testing.T) {
+	tier.Slow(t)
 	for name, config := range map[string]topic.Config{
 		"short retention": {topic.RetentionMs: "200000"},
 		"retention.bytes": {topic.RetentionBytes: "1000000"},
@@ -250,6 +257,7 @@ func TestATableDoesNotRestIfConsumersWouldNotice(t *testing.T) {
 }
 
 func TestARestingTablesEventsExpireWithinAMinute(t *testing.T) {
+	tier.Slow(t)
 	const retention = 10 * time.Minute
 	inCrowd(t, topic.Config{topic.RetentionMs: "600000"}, func(c *crowd) {
 		reader := index.NewReader(c.Store, 1<<20)
