@@ -5,7 +5,7 @@ A later run on 141 machines, with a median of 5% stolen, had a p99 of 3.9 s besi
 
 - **A chain of swaps.** One seat went through four brokers in five seconds, and its cell was then split in three. The third was on a quiet machine. It had read 230 MB of its clients' backlog, so its encoding waited for 440 ms, while its timers showed 20.
 - **Seats that stayed.** Five seats' machines lost 30 to 50% of their CPU for 20 to 40 s, with a `cpu` delay of 6 to 13 ms. Acknowledgements were on time. Three processes of consumers fell up to 19 s behind at just those times.
-  Fine slices of stolen time delay no timer, but these machines' network runs on their own cores. That these were the same seats is inferred from the times, and not shown.
+  Fine slices of stolen time delay no timer, but these machines' network runs on their own cores. The late consumers read from two of them, and spent most of their time receiving.
 
 ## Decisions
 
