@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -93,6 +94,29 @@ func TestAHungStoreNodeHarmsNoOther(t *testing.T) {
 	f.require(events)
 }
 
+func TestBrokersAreOnTimeSoonAfterTwentySecondsWithoutCPU(t *testing.T) {
+	const (
+		stopAt   = 25 * time.Second
+		stopFor  = 20 * time.Second
+		onTimeAt = stopAt + stopFor + 20*time.Second
+		duration = onTimeAt + 20*time.Second
+	)
+	f := startFleet(t)
+	report, err := f.drive(load.Larkfield, share(*rate), duration, func(ctx context.Context, began time.Time) {
+		reach(ctx, began, stopAt)
+		var stalled sync.WaitGroup
+		defer stalled.Wait()
+		for _, broker := range f.info.Role(up.Broker) {
+			stalled.Go(func() { f.stall(ctx, broker, stopFor) })
+		}
+	})
+	harness.Must(t, err)
+	f.requireBrokersWithinMemory()
+	f.requireKeepingUp(report, onTimeAt, duration-time.Second)
+	events, _ := f.lateness(report, onTimeAt, duration)
+	f.require(events)
+}
+
 // The surge doubles a rate that the machine can just carry.
 func TestOverloadKeepsItsGoodput(t *testing.T) {
 	const (
@@ -105,6 +129,7 @@ func TestOverloadKeepsItsGoodput(t *testing.T) {
 	base, surge := share(*surgeRate), 2*share(*surgeRate)
 	report, err := f.drive(load.Surge, base, duration, noFaults)
 	harness.Must(t, err)
+	f.requireBrokersWithinMemory()
 	f.requireKeepingUp(report, warmUp, surgeAt-time.Second)
 	eventsBefore, tablesBefore := f.lateness(report, warmUp, surgeAt-time.Second)
 	requests, bytes := f.background()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/lab/chaos"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/test/harness"
 )
@@ -71,6 +72,18 @@ func (f *fleet) requireKeepingUp(report *load.Report, from, to time.Duration) {
 	const leastShare = 0.95 // the rest may be on its way
 	if carried := goodput(report, from, to); carried < leastShare*f.rate {
 		f.t.Errorf("from %v to %v the fleet carried %.0f of %.0f events/s", from, to, carried, f.rate)
+	}
+}
+
+func (f *fleet) requireBrokersWithinMemory() {
+	f.t.Helper()
+	var mostMiB int64
+	for _, broker := range f.info.Role(up.Broker) {
+		mostMiB = max(mostMiB, chaos.PeakResident(broker.PID)>>20)
+	}
+	f.t.Logf("the largest broker held %d MiB", mostMiB)
+	if mostMiB > int64(f.shape.brokerMiB) {
+		f.t.Errorf("that is over its %d", f.shape.brokerMiB)
 	}
 }
 

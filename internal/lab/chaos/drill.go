@@ -141,7 +141,7 @@ func (r *Report) judgeMemory(info up.Info, limitMiB int) {
 	peaks := map[up.Role]int64{}
 	for _, role := range []up.Role{up.Broker, up.Compactor} {
 		for _, node := range info.Role(role) {
-			peaks[role] = max(peaks[role], r.PeakMemory[string(role)], peakResident(node.PID))
+			peaks[role] = max(peaks[role], r.PeakMemory[string(role)], PeakResident(node.PID))
 		}
 	}
 	for _, role := range slices.Sorted(maps.Keys(peaks)) {
@@ -151,8 +151,8 @@ func (r *Report) judgeMemory(info up.Info, limitMiB int) {
 	}
 }
 
-// peakResident returns 0 where there is no /proc.
-func peakResident(pid int) (bytes int64) {
+// PeakResident returns the most memory that a process has held, or 0 where there is no /proc.
+func PeakResident(pid int) (bytes int64) {
 	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
 	_, rest, _ := strings.Cut(string(status), "VmHWM:")
 	_, _ = fmt.Sscan(rest, &bytes)
