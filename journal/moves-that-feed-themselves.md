@@ -18,6 +18,9 @@ Unless a run is named, the evidence is the simulation of 200 brokers in `stream/
 | Producers wait: split? | Trying one round and watching the traffic had allowed 13 cells to become 26 on a slow store. Trying one cell misleads, since two seats get two shares of a shared limit. **Waiting counts only if the seat's uploads are slow beside those of a broker that keeps up.** In a backlog that is the first spare, with three small PUTs in six seconds. 13 cells stay 13 on a slow store or catalog, and narrow links still get help |
 | The catch-up of a cold cluster | It has no usual traffic to fall from. So five seconds of backlog in which all seats had room are a stall too |
 | Swaps in a cold start | They put off the evening out, and the badly cut cells were split meanwhile. Now splits wait for it, and it goes by ten seconds' mean |
+| What is a surge | The least of three samples had to be over 160%. Noise then hid a load of 180% for over five seconds in 8 of 24 simulated runs. Now the least must be over 130%, and their mean over 160%, or 150% for four |
+| A newcomer as a peer | Its one quick upload was its peak, and convicted a healthy seat in 4 of 85 simulated surges. It is no peer for its 8 s |
+| The end of a long backlog | With 200 brokers on an overloaded machine, each end spent the whole budget: ten swaps in four seconds, and the backlog was back. So it is earned anew, one swap in about 3 s |
 | A missed renewal | Holding the seat for the absent broker is not enough, since it would still close all its connections. **The second lease is back,** for a starved broker in a backlog. Nor is a stand-in stored at once then |
 | Outages that keep coming | They fill the peers' peaks. A seat's quickest upload of 8 s is now also set against their median of 6 s, at twice that plus 250 ms. Such a seat is swapped even in a backlog, one in 30 s, unless it is starved or full. So is one that keeps being stopped while its peers run: on an overloaded machine, such a seat had stayed for 17 s. That bends "nothing swaps in a backlog" |
 | Taking a broker back | It was a spare after 15 s, untested. Now it makes a witness's PUTs while it is out, and returns once they are quick. A narrow link still does not show |
@@ -28,6 +31,7 @@ Unless a run is named, the evidence is the simulation of 200 brokers in `stream/
 
 - That the successor in the chain was a poor choice of spare. Its host took 2 to 4%.
 - That the broker with the slowest GETs was the seat that stayed. It had been swapped out, and served a replay.
+- That franz-go waited 4.8 s in some simulated surges because two old writers had refused it together. Having them take turns seemed to help (1 run in 160, for 2 in 48). A trace then showed the needless swap above, so the turns were dropped.
 
 ## The events that were called unreadable
 

@@ -55,7 +55,7 @@ type history struct {
 	busy, stolen          float64
 	processorsAt          time.Time
 
-	workingSince time.Time // in its present seat; zero if it has none, or has had no traffic
+	workingSince time.Time // in its present seat; zero if it has none, or has lately had no traffic
 
 	noise   int
 	noiseAt time.Time // when it last was that noisy
@@ -85,7 +85,7 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 		v.Delays[Catalog] = delay
 	}
 	switch {
-	case !h.seated.Load():
+	case !h.seated.Load() || len(h.traffic.within(now, newcomerTime)) == 0:
 		h.workingSince = time.Time{}
 	case v.Working && h.workingSince.IsZero():
 		h.workingSince = now

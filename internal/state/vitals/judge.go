@@ -212,7 +212,8 @@ func judgeLongStalls(seat Report, seats []Report) (_ Finding, sick bool) {
 
 // hasPeer reports whether another broker has enough work for r to be compared with it.
 func (r Report) hasPeer(other Report) bool {
-	if !other.Seat || !other.Vitals.Working {
+	// A newcomer's peak may be a single lucky call.
+	if !other.Seat || !other.Vitals.Working || other.Vitals.Newcomer {
 		return false
 	}
 	share := peerShare

@@ -379,6 +379,15 @@ func TestStalledSparesComeLastByTheTimeThatASeatIsFound(t *testing.T) {
 	})
 }
 
+func TestANewcomersFirstCallConvictsNobody(t *testing.T) {
+	seat := func(id int32, upload Delay, newcomer bool) Report {
+		return Report{ID: id, Seat: true, Sequencer: id, Vitals: Vitals{Working: true, Newcomer: newcomer, Delays: map[Signal]Delay{Upload: upload}}}
+	}
+	if found := Judge([]Report{seat(0, Delay{28, 137}, false), seat(1, Delay{102, 133}, false), seat(2, Delay{0, 15}, true)}); len(found.Slow) > 0 {
+		t.Errorf("found %v", found.Slow)
+	}
+}
+
 func TestSparesAreRankedByTheirMachinesToo(t *testing.T) {
 	found := Judge([]Report{
 		{ID: 0, Machine: "seated", Seat: true},

@@ -62,6 +62,7 @@ func decide(o observation) (_ seating, moves []string) {
 	}
 	d := o.fitted.clone()
 	d.Backlog = o.backlog()
+	d.emptyBudgetAfterLongBacklog(o)
 	moves = slices.Repeat([]string{moveReplace}, d.replaced)
 	d.takeBack(o)
 

@@ -16,6 +16,8 @@ const (
 	mergeBelow = 1.0
 	// Above surgeAbove a seat is late, or soon will be.
 	surgeAbove = 1.6
+	// A load above nearSurgeAbove counts as such a second later.
+	nearSurgeAbove = 1.5
 	// shiftAbove is the least load for which a cut point is shifted.
 	shiftAbove = 0.5
 	// The cells are first evened out when their mean load reaches measureAbove. With less, even the heaviest has room.
@@ -62,7 +64,10 @@ func (d *draft) evenOutFirst(o observation) []string {
 		return nil
 	}
 	if slices.Max(loads) <= d.seatEvents() {
-		return d.evenOutInSteps(w, o.now)
+		if !d.hasLoad(longer) {
+			return nil // there is time for a better measure
+		}
+		return d.evenOutInSteps(longerWeights, o.now)
 	}
 	if d.Evened.within(splitRest, o.now) {
 		return nil

@@ -66,6 +66,13 @@ func (d *draft) swapSlow(o observation) (moves []string) {
 	return moves
 }
 
+// emptyBudgetAfterLongBacklog keeps the seats that are last to catch up from all being swapped at once, which would bring it back.
+func (d *draft) emptyBudgetAfterLongBacklog(o observation) {
+	if o.stored.Backlog.lasts() && !d.Backlog.lasts() && !d.Backlog.Began.within(2*longestCalm, o.now) {
+		d.Swaps = budget(momentOf(o.now.Add(swapPeriod)))
+	}
+}
+
 func (d *draft) swappedWithin(span time.Duration, now time.Time) bool {
 	for _, slow := range d.Slow {
 		if slow.Since.within(span, now) {

@@ -363,6 +363,24 @@ func TestInABacklogOnlySickSeatsAreSwappedAndOneAtATime(t *testing.T) {
 	}
 }
 
+func TestAfterALongBacklogSlowSeatsAreSwappedOneByOne(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	f := newWarmFleet(t, threeZones...)
+	f.starved = true
+	f.run(fleetPeak/4, 30*time.Second)
+	f.starved = false
+	f.slow = machineOf(f.seat(1, "a"), f.seat(3, "b"), f.seat(5, "c"), f.seat(7, "a"), f.seat(9, "b"))
+	for second := range 40 {
+		if f.run(fleetPeak/4, time.Second); f.moves[moveSwap] > 1 {
+			t.Errorf("in second %d the moves were %v", second, f.moves)
+		}
+	}
+	if len(f.view.avoided) != 5 {
+		t.Errorf("%v are left out", f.view.avoided)
+	}
+}
+
 func TestNoSeatMovesToASpareThatIsAsSlow(t *testing.T) {
 	t.Parallel()
 	f := newWarmFleet(t, threeZones...)

@@ -203,8 +203,13 @@ func (h *history) demand(d *draft) (mean weights, cells []float64) {
 		return mean, cells
 	}
 	_, longer := h.lasting(d, keptSamples)
-	for i, events := range cells {
-		if events <= surgeAbove*d.seatEvents() {
+	oneMore, leastOfMore := h.lasting(d, surgeSamples+1)
+	// The least of a few samples shows that a load lasts. Only their mean shows its size, since they are noisy.
+	for i := range cells {
+		lanes := d.lanesOf(i)
+		surges := mean.of(lanes) > surgeAbove*d.seatEvents()
+		nearly := d.overloads(leastOfMore[i]) && oneMore.of(lanes) > nearSurgeAbove*d.seatEvents()
+		if !surges && !nearly {
 			cells[i] = longer[i]
 		}
 	}
