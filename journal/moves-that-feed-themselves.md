@@ -38,3 +38,11 @@ Unless a run is named, the evidence is the simulation of 200 brokers in `stream/
 A run that reached its deadline went on to its last check, which takes every acknowledged event that no consumer has read yet for lost. It did so against an honest broker too, and now has no verdict
 (`TestARunThatIsStoppedWithConsumersBehindCallsNothingUnreadable`). The first run's data is gone, so that explains its message and does not prove it harmless.
 Run again with these changes, on a machine at a load of 110 to 130, the test was far too late (p99 10.7 s), made seven swaps and two splits in 100 s, caught up, and read all 24 million events.
+
+## 200 brokers on a machine that others were using
+
+`TestStalledNodesSetOffNoStorm` ran at a load of 100 to 350, so its times say nothing. It showed how an overload lasts. Through two minutes of backlog no seat lapsed or was swapped, and no cell was split.
+But producers timed out, and the cluster never caught up, even once a quarter of the cores were idle. A few brokers of 400 MiB spent all their CPU answering retries, which means reading each one's original.
+One had over 7,000 goroutines doing so, with 76 MB of stacks. Its collector thrashed, the reads timed out, and the producers tried again.
+
+A broker now reads the retries of 128 blocks at once, at most (`TestRetriesOfManyLanesAreReadInTurn`). **That this ends the collapse has not been shown.** Answering a retry by its fingerprint alone would need no read, but that has only 32 bits.

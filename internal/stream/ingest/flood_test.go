@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,6 +53,51 @@ func TestAFloodOfOldRetriesHoldsUpNoOtherTopics(t *testing.T) {
 		expect(t, b.produce(event(orders, 0, 1, 0)), 0, nil)
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("another topic's retry took %v", took)
+		}
+	})
+}
+
+// crowded is a Stream that takes a moment, and notes the most reads that it has had at once.
+type crowded struct {
+	ingest.Stream
+	mu        sync.Mutex
+	now, most int
+}
+
+func (s *crowded) add(reads int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now += reads
+	s.most = max(s.most, s.now)
+}
+
+func (s *crowded) Fetch(ctx context.Context, wants []read.PartitionFetch, limits read.Limits) {
+	s.add(1)
+	defer s.add(-1)
+	time.Sleep(100 * time.Millisecond)
+	s.Stream.Fetch(ctx, wants, limits)
+}
+
+func TestRetriesOfManyLanesAreReadInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const partitions = 3000
+		r := newRig(t)
+		first := r.start(1, nil)
+		orders := first.create("orders", partitions)
+		sendAll := func(b *broker) {
+			var batches []ingest.Batch
+			for partition := range int32(partitions) {
+				batches = append(batches, event(orders, partition, 1, 0))
+			}
+			for _, got := range b.submit(batches...)() {
+				expect(t, got, 0, nil)
+			}
+		}
+		sendAll(first)
+		stream := &crowded{Stream: first.reader}
+		sendAll(r.start(2, func(cfg *settings) { cfg.Stream = stream }))
+		if stream.most == 0 || stream.most > 1024 {
+			t.Errorf("%d reads at once", stream.most)
 		}
 	})
 }
