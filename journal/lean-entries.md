@@ -31,6 +31,34 @@ Three times the peak has 188 such bands, so 5,750 entries a second. Keys add 32 
 | Whole | 5,380 | 31.1 | 33.9 |
 | Lean, by itself | 1,440 | 8.5 | 11.3 |
 | Lean and packed, computed from the same entries | 1,170 | 6.9 | 9.8 |
+| Lean and packed, measured in a second run, where whole ones had 5,490 | 1,210 | 7.1 | 10.0 |
+
+These are entries alone. Proposals and tables' roots wrote 55 and 91 KB/s more in the two runs, for 54 tables. They grow with tables and folds, and were not measured at three times the peak.
+So the aim of 10 MB/s holds for a new cluster, and **is missed after about a day**, when first offsets have grown.
+
+In the second run the sequencer of all bands was killed. The worst p99 of any two seconds around that was 890 ms, against about 400. That is one run, on four busy cores, with no run of whole entries beside it.
+
+## Followers are not fed
+
+The plan was for the sequencer to tell its mates of each commit, in place of their watches. Profiles of the catalog at the peak, on separate machines and with whole entries, say that it is not needed yet.
+On the busiest member the watches' send loop took 0.09 of a core, and all of gRPC's writing 0.16. Three times that is under one core, and none of it is in the loop that applies commits, which took 0.13.
+Ten times the peak would need 2.5 cores for them. So it is not built, and a follower still serves only what the catalog has shown it.
+
+## The races, and their tests
+
+| Race | Test | Planted bug |
+|---|---|---|
+| The sweep takes a claim that no checkpoint covers | `TestTheSweepKeepsTheClaimsOfLeanEntries` | `sweep-deletes-a-needed-trailer`, `sweep-deletes-a-saved-trailer` |
+| A trailer is damaged, and a takeover follows | `TestProducersAreRefusedWhileAClaimIsLostAndGoOnOnceItIsBack`, `TestARepairHoldsTheProducersOfALostClaim` | `checkpoint-gives-up-a-claim` |
+| A late claim is in another object | `TestALeanEntryPointsAtItsLateClaim` | `lean-entry-ignores-its-late-claim` |
+| Trails and restores need whole claims | `TestAnOldRetryIsTracedThroughLeanEntriesAndTheirTrail`, `TestARestoreDoesNotGuessTheProducersOfALostClaim` | `trail-is-lean`, `restore-guesses-without-a-claim` |
+| Swaps race with a split | `TestASplitThatLandsLateUndoesNoSwaps` | `cells-without-a-compare` |
+| A restore misses a key range | `TestARestoreFindsTheSegmentsOfEveryKeyRange` | |
+
+`test/model/lean.go` has two entries, two sweepers, checkpoints, a lane that loads and one lost trailer. Each of its nine rules is shown to be needed.
+It is a model of its own, and is not joined with that of terms and eras.
+
+Only lean entries' claims have one function. Rolling forward, restore and repair still gather the entries themselves in their own ways, as before.
 
 ## Options that lost
 
