@@ -8,14 +8,17 @@ type speed struct {
 	firstPut, quickestPut time.Duration
 	// minFlushAfter is the default of that setting.
 	minFlushAfter time.Duration
-	// burstTime is how long an idle broker waits for the rest of a burst.
-	burstTime time.Duration
+	// burstTime is how long an idle broker waits for the rest of a burst. loneBurstTime takes its place after a flush of one batch.
+	burstTime, loneBurstTime time.Duration
 	// allowances multiplies the allowance of PUTs.
 	allowances float64
 }
 
 var (
-	usualSpeed = speed{firstPut: usualPut, quickestPut: fastPut / 2, minFlushAfter: 50 * time.Millisecond, burstTime: 5 * time.Millisecond, allowances: 1}
+	usualSpeed = speed{
+		firstPut: usualPut, quickestPut: fastPut / 2,
+		minFlushAfter: 50 * time.Millisecond, burstTime: 5 * time.Millisecond, loneBurstTime: 5 * time.Millisecond, allowances: 1,
+	}
 	// Whoever pays for log buckets wants their speed. A segment in all three costs 0.68 of a usual PUT, so this is four times
 	// the money. A busy broker flushes once in a PUT's time, but at most every 12 ms: a producer's five requests in flight,
 	// 5 ms apart, then last for two flushes. See journal/log-buckets.md.

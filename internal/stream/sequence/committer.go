@@ -63,6 +63,8 @@ func (s *step) bytes() int {
 func newCommitter(s *Sequencer) *committer {
 	c := &committer{s: s}
 	c.queue = newBatcher(maxCommits, stepsThatFit, c.commit)
+	// With log buckets, that wait is a tenth of what a lone producer waits in all.
+	c.queue.eager = s.cfg.Store.Log() != nil
 	return c
 }
 
