@@ -52,3 +52,16 @@ func (w *Writer) planAhead(s *sequence, next uint64) {
 	default:
 	}
 }
+
+// Cover stores the link that a named segment needs, if it needs one, so that its Put waits for none.
+func (w *Writer) Cover(ctx context.Context, name string) error {
+	s, own, needsLink, err := w.begin(name)
+	if err != nil {
+		return err
+	}
+	defer w.end(s, own)
+	if !needsLink {
+		return nil
+	}
+	return w.linkUntil(ctx, s, func() bool { return s.coverOrWant(own) })
+}

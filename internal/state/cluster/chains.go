@@ -25,6 +25,9 @@ const (
 	renewChainEvery = time.Minute
 	renewTimeout    = 30 * time.Second
 	minRenewRetry   = 250 * time.Millisecond
+
+	// surelyLeased leaves a second for the steps of the store's clock, and half of one for the PUT.
+	surelyLeased = leaseTime - 1500*time.Millisecond
 )
 
 func (c *Cluster) newChain() *chain.Writer {
@@ -38,6 +41,21 @@ func (c *Cluster) newChain() *chain.Writer {
 // NewSegmentName returns the name of copy 0 of a segment for PutSegment. late says that it has only late claims.
 // Its generation may be a few before the current one.
 func (c *Cluster) NewSegmentName(late bool) string { return c.chain.Name(late) }
+
+// PrepareSegment does beforehand what would have PutSegment wait for the main bucket, if there are log buckets. After an
+// idle time that takes ten times as long as the PUT, and a writer that held claims meanwhile would hold up all others.
+func (c *Cluster) PrepareSegment(ctx context.Context, name string) {
+	if c.store.Log() == nil {
+		return
+	}
+	// PutSegment repeats whatever fails here, and reports it.
+	var look sync.WaitGroup
+	defer look.Wait()
+	if !c.lease.wasRenewedWithin(surelyLeased) {
+		look.Go(func() { _ = c.lease.lookNow(ctx) })
+	}
+	_ = c.chain.Cover(ctx, name)
+}
 
 // PutSegment stores a segment under any of its copies' names, and returns which has it. It returns nil
 // only if any restore will find it, whatever the clocks do. After an error it may be stored all the same.
