@@ -46,7 +46,7 @@ Three more things were in the way.
 | One restarts, without load | 4.5, 3.8, 4.8 | 3.2, 3.0, 3.1 |
 
 The benchmark flatters the old code. Its copies go over loopback, and members that are killed on one machine mostly have equal logs: it seems that only the run of 10.0 s copied.
-The changes were not timed one by one. What is left, 3 s and more, was not profiled. The peak has not been run again.
+The changes were not timed one by one. [The phases](catalog-outages.md) were timed later. The peak has not been run again.
 
 ## Tests
 
@@ -64,4 +64,4 @@ Both were found by reading, before any run.
 
 - A rolling restart no longer replaces every database. Damage that came in under an earlier release is found only by comparing hashes.
 - A member that was away for over 15,000 entries still copies.
-- Every start still reads the whole database three times, in the order of its tree. No run had a cold page cache, as after a real loss of power.
+- Every start still reads the whole database several times. No run had a slow disk with a cold page cache, as after a real loss of power.

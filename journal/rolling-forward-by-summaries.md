@@ -49,7 +49,7 @@ A trace of the same test with six brokers showed some 22 round trips to the stor
 | A transcript's turn from before the restart is taken at once, and not after 600 ms | 3.69 | 3.21 to 3.99 |
 | The marks are listed once, and catalog and bucket are checked side by side | 3.37 | 3.09 to 3.57 |
 | The roll-forward's image is stored while words and statements are awaited | 3.04 | 2.86 to 3.31 |
-| A broker joins while its old clients hang up. Simulated ones do so at once | 3.13 | 2.81 to 3.86 |
+| A broker joins while its old clients hang up. Simulated ones do so at once. This was dropped later | 3.13 | 2.81 to 3.86 |
 
 The first change gains less than its 600 ms, and no more than the noise. The new holder's image of keys waits for its chain to be registered, and all nodes then number a stamp at once.
 
@@ -63,6 +63,7 @@ On real processes, `TestAllNodesComeBackAfterARestartAndAPutBackOfThreeMembers` 
 **Level 5's 2.2 s is not reached.** And with 190 brokers a few leave the old run 2 to 5 s after the others, with either build. The roll-forward now begins sooner, so it gave up on some living broker's word
 in nearly every restart, where it had in about half. Those brokers still check the new era, and seal it if they must, but later.
 That wait is now on the critical path, and why those brokers are late is not known. The store's tail is an unlikely cause, since their requests are hedged.
+[Living brokers now have longer](catalog-outages.md#a-living-brokers-word).
 
 ## What is left
 
