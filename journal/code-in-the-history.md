@@ -23,5 +23,5 @@ Each commit is the tip of a line of work. Its journal entry has the numbers.
 | `a6f0fab3` | sequence: always claim a stalling writer late, beside six open flushes |
 | `eb8e97e3` | bench: the same at a rate that starves the slow seat |
 
-The first is unfinished, and worth having: members of the catalog restart without a copy. It lacks its checks on real processes, and its roll-forward gives up on a living broker's word more often.
+The first, restarts of the catalog's members without a copy, [has since been finished](catalog-outages.md).
 The third paces a consumer whose commits queue up, which halved its replay.
