@@ -85,6 +85,7 @@ All of these were argued, and only the codes were measured.
 
 ## Wrong guesses
 
+- That a repair of a lost claim was as quick as that of a checkpoint. Asking every copy several times took 14 s in the simulation, so the horizon passed the repair's generation and each commit failed: seed 28 with damage, in 11 runs of 16. It now learns the generation after its look.
 - That the sweep could keep the claim of every entry in the catalog. The newest is never trimmed, so each quiet band kept saved trailers for a day, and `tarn check` called them unnamed. The test of an empty bucket after faults found it.
 - That packing would not be needed. Lean entries were sized in a cluster that was seconds old, when a first offset takes two bytes.
 - That a segment's first claim is in it. The first of each takeover is late, which a test of the sweep found out.

@@ -29,3 +29,13 @@ func TestPromisesHoldWithLeanEntries(t *testing.T) {
 		t.Error("no entry was lean")
 	}
 }
+
+func TestNoDamageGivesAWrongAnswerWithLeanEntries(t *testing.T) {
+	tier.Slow(t)
+	runSeeds(t, func(seed uint64) *scenario {
+		const toALostClaim = 24 // seed 28 loses one, and then every broker, in most runs
+		s := withDamage(seed + toALostClaim)
+		s.LeanFrom = 1
+		return s
+	})
+}

@@ -291,6 +291,10 @@ func (l *laneLook) install(ctx context.Context) error {
 	if err := l.keep(ctx, l.givenUp...); err != nil {
 		return err
 	}
+	// Making sure that a claim is in no copy takes so many reads that the horizon may have passed the look's generation.
+	if err := l.sync(ctx); err != nil {
+		return err
+	}
 	generation := l.cluster.Generation()
 	if err := l.mend.Stage(ctx, l.store, l.cluster.NewName()); err != nil {
 		return err

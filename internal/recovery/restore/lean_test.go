@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -302,6 +303,27 @@ func TestARepairHoldsTheProducersOfALostClaim(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARepairHoldsThemThoughTheHorizonPassesWhileItLooks(t *testing.T) {
+	withCrowd(t, func(c *crowd) {
+		e := c.produce(2)
+		c.broker.stop()
+		c.damageTrailer(e)
+		slow := objstore.NewFaulty(c.Store, 1)
+		var passing sync.Mutex
+		slow.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+			if call.Name == e.Pointer.Saved() && passing.TryLock() {
+				c.Pass(2)
+				passing.Unlock()
+			}
+			return do()
+		})
+		report, err := repair.Run(c.ctx, repair.Config{Catalog: c.Catalog, Store: slow, Bucket: tabletest.Bucket})
+		if err != nil || len(report.LostProducers) != 1 {
+			c.t.Fatalf("%+v, %v", report, err)
+		}
+	})
 }
 
 func TestARepairGetsTheProducersOfALostClaimFromTheSequencer(t *testing.T) {
