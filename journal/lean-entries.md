@@ -34,7 +34,8 @@ Three times the peak has 188 such bands, so 5,750 entries a second. Keys add 32 
 | Lean and packed, measured in a second run, where whole ones had 5,490 | 1,210 | 7.1 | 10.0 |
 
 These are entries alone. Proposals and tables' roots wrote 55 and 91 KB/s more in the two runs, for 54 tables. They grow with tables and folds, and were not measured at three times the peak.
-So the aim of 10 MB/s holds for a new cluster, and **is missed after about a day**, when first offsets have grown.
+At the peak on separate machines, the whole catalog was written at 2.9 MB/s, against 12 before. Three times that is 8.7.
+So by computation the aim of 10 MB/s holds for a new cluster, and **is missed after about a day**, when first offsets have grown.
 
 In the second run the sequencer of all bands was killed. The worst p99 of any two seconds around that was 890 ms, against about 400. That is one run, on four busy cores, with no run of whole entries beside it.
 
