@@ -46,3 +46,9 @@ But producers timed out, and the cluster never caught up, even once a quarter of
 One had over 7,000 goroutines doing so, with 76 MB of stacks. Its collector thrashed, the reads timed out, and the producers tried again.
 
 A broker now reads the retries of 128 blocks at once, at most (`TestRetriesOfManyLanesAreReadInTurn`). **That this ends the collapse has not been shown.** Answering a retry by its fingerprint alone would need no read, but that has only 32 bits.
+
+With 40 brokers, at a load of about 100, one run each:
+
+- After 20 s with every broker stopped, events were on time again in about 9 s, and the largest broker held 347 of its 400 MiB.
+- `TestOverloadKeepsItsGoodput` failed. It caught up about 85 s after its surge, with 16 swaps meanwhile. Several looked like successors that were still behind after their 8 s.
+  So one that holds producers back now gets 30 s, and must stall for 100 ms to be found. That was not run again.

@@ -35,6 +35,7 @@ type condition struct {
 	encode         time.Duration
 	loadPercent    int // 0 is 100
 	idle           bool
+	limited        bool
 	strained       bool
 	stolen         float64       // in slices too fine to delay a timer
 	lag            time.Duration // of one consumer
@@ -174,6 +175,7 @@ func (b *broker) start() {
 		b.meter.Run(b.f.ctx, Sources{
 			Store:      store{broker: b},
 			Processors: func() (busy, stolen float64) { return 0, b.condition.Load().stolen },
+			Limited:    func() bool { return b.condition.Load().limited },
 			Strained:   func() bool { return b.condition.Load().strained },
 			Clients: func() map[string]time.Duration {
 				return map[string]time.Duration{"near": ms + b.condition.Load().toClients, "far": 300*ms + b.condition.Load().toClients}

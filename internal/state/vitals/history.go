@@ -22,7 +22,8 @@ const (
 	workingSpan  = 3 * time.Second
 
 	// newcomerTime is how long a new seat may need for its clients' backlog.
-	newcomerTime = 8 * time.Second
+	// While it holds them back it gets longer, up to longestNewcomer.
+	newcomerTime, longestNewcomer = 8 * time.Second, 30 * time.Second
 
 	recentLoadTime, usualLoadTime = 500 * time.Millisecond, 20 * time.Second
 	// A seat that has fallen sick is short of something too, but keeps less than keptLoad of its usual load.
@@ -91,11 +92,12 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 		h.workingSince = now
 	}
 	if v.Working {
-		v.Newcomer = now.Sub(h.workingSince) < newcomerTime
 		usedUp := h.busy >= fullBusy || h.from.Strained != nil && h.from.Strained()
 		v.LoadKB = int(h.recentLoad / 1000)
 		v.Full = usedUp && h.recentLoad >= keptLoad*h.usualLoad
 		v.Limited = h.from.Limited != nil && h.from.Limited()
+		stillBehind := v.Limited && h.Report().Newcomer && now.Sub(h.workingSince) < longestNewcomer
+		v.Newcomer = now.Sub(h.workingSince) < newcomerTime || stillBehind
 		v.Clients = h.readClients(now)
 		// When all turn slow, the shorter span shows it first. When they recover, the quickest does.
 		v.QuickestUploadMs = int(h.signals[Upload].quickest(now, callRule.peakSpan).Milliseconds())

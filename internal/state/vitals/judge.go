@@ -150,6 +150,7 @@ func judgeNewcomer(seat Report, others []Report) (Finding, outcome) {
 	own := seat.Vitals.Delays[Stalls].LastingMs
 	usual, known := usualPeak(others, Stalls)
 	switch {
+	case own < sickStallsMs && (seat.Vitals.Limited || seat.Vitals.Full): // its own work makes timers that late
 	case !known && own >= limits[Stalls].alone:
 		return Finding{}, needsWitness
 	case known && own > limits[Stalls].beside(usual):
@@ -162,7 +163,7 @@ func judgeNewcomer(seat Report, others []Report) (Finding, outcome) {
 // consumer may be slow itself, and CPU that is stolen in fine slices delays no timer, though it may choke the network.
 func judgeLag(seat Report, others []Report) (_ Finding, slow bool) {
 	own := seat.Vitals.Delays[Lag].LastingMs
-	if own <= limits[Lag].floor || seat.Vitals.Noise < noisyGrades || seat.Vitals.Full || len(others) == 0 {
+	if own <= limits[Lag].floor || seat.Vitals.Noise < noisyGrades || seat.Vitals.Full || seat.Vitals.Limited || len(others) == 0 {
 		return Finding{}, false
 	}
 	var grades []int

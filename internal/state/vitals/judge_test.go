@@ -243,6 +243,21 @@ func TestASuccessorIsGivenTimeToCatchUpUnlessItStalls(t *testing.T) {
 	})
 }
 
+func TestASuccessorThatHoldsProducersBackIsGivenHalfAMinute(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
+		for _, seated := range []bool{false, true} {
+			f.brokers[1].meter.SetSeated(seated)
+			time.Sleep(500 * ms)
+		}
+		f.afflict(condition{encode: 400 * ms, pause: 100 * ms, between: 100 * ms, limited: true}, 1, 2)
+		time.Sleep(28 * time.Second)
+		f.wantNobody(t)
+		time.Sleep(inTime)
+		f.wantFound(t, 1, 2, CPU)
+	})
+}
+
 func TestASlowSeatIsFoundThoughOutagesKeepComing(t *testing.T) {
 	t.Parallel()
 	withFleet(t, 3, 2, func(t *testing.T, f *fleet) {
