@@ -50,5 +50,9 @@ A broker now reads the retries of 128 blocks at once, at most (`TestRetriesOfMan
 With 40 brokers, at a load of about 100, one run each:
 
 - After 20 s with every broker stopped, events were on time again in about 9 s, and the largest broker held 347 of its 400 MiB.
-- `TestOverloadKeepsItsGoodput` failed. It caught up about 85 s after its surge, with 16 swaps meanwhile. Several looked like successors that were still behind after their 8 s.
+- `TestOverloadKeepsItsGoodput` failed. It caught up about 85 s after its surge, with at least 14 swaps meanwhile. Several looked like successors that were still behind after their 8 s.
   So one that holds producers back now gets 30 s, and must stall for 100 ms to be found. That was not run again.
+- `TestWritersOnNarrowLinksGetHelp` failed: 3 cells became 13, but about one in ten seconds. Before these changes it was as late, in a run that we ended early.
+
+The drill `capped`, with 4 brokers and at most 7,500 events/s, never took the capped broker's seat: in three runs with these changes, and two without. The cause is not known.
+A guess is that all five producers stall, so that no other seat works, and a lone seat's silence is left to its lease.
