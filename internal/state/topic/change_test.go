@@ -71,3 +71,21 @@ func TestANodeReadsOnlyTheTopicsThatHaveChanged(t *testing.T) {
 		t.Errorf("two changes cost %d items, and left %d topics", counted.items, len(s.All()))
 	}
 }
+
+func TestANodeThatHasReadDamageLooksAtEveryTopicAfterTheNextChange(t *testing.T) {
+	cat, nodes := twoRegistries()
+	must(nodes[0].Create(ctx, Spec{Name: "orders", Partitions: 1}))
+	sound := must(catalog.Get(ctx, cat, namePrefix+"orders"))
+	must(cat.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(sound.Key, []byte("damaged"))}}))
+	late := must(Open(ctx, cat, nil, slog.New(slog.DiscardHandler)))
+	if late.Current().Unreadable("orders") == nil {
+		t.Fatal("the node has not met the damage")
+	}
+
+	must(cat.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(sound.Key, sound.Value)}}))
+	must(nodes[0].Create(ctx, Spec{Name: "another", Partitions: 1}))
+	must(0, late.Sync(ctx))
+	if s := late.Current(); s.Damage() != nil || s.ByName("orders") == nil {
+		t.Errorf("it still lacks the topic: %v", s.Damage())
+	}
+}

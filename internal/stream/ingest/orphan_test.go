@@ -13,9 +13,10 @@ func TestAStoredBatchIsNotRefusedForADamagedTopic(t *testing.T) {
 	twoBrokers(t, func(t *testing.T, r *rig, a, _ *broker, orders *topic.Topic) {
 		const key = "topics/name/orders"
 		sound := must(r.catalog.Read(t.Context(), catalog.Latest, catalog.Key(key))).First(0).Value
-		// Any change of any topic has a broker read them all again.
+		// A change that leaves no list of its keys has a broker read all topics again.
 		rewrite := func(value []byte, another string) {
-			must(r.catalog.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(key, value)}}))
+			sentinel := must(catalog.Get(t.Context(), r.catalog, topic.SentinelKey))
+			must(r.catalog.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(key, value), catalog.Put(sentinel.Key, sentinel.Value)}}))
 			a.create(another, 1)
 		}
 		expect(t, a.produce(event(orders, 0, record.NoProducer, 0)), 0, nil)
