@@ -52,12 +52,12 @@ func OnStraggling(ctx context.Context, patience time.Duration, tell func()) cont
 }
 
 // Renaming calls write again for as long as it straggles, a few times at most. Each time it must take new names.
-// It grows more patient from the third try on, since the object may only be large.
+// Only the last two tries are more patient, in case the object is just large: a run of bad luck is likelier.
 func Renaming(ctx context.Context, write func(context.Context) error) (err error) {
 	caller, _ := ctx.Value(impatienceKey{}).(impatience)
 	for try := range MaxNames {
-		if try >= 2 {
-			caller.patience += caller.patience / 2
+		if try >= MaxNames-2 {
+			caller.patience *= 2
 		}
 		if err = write(Impatient(ctx, caller.patience)); !errors.Is(err, ErrStraggling) {
 			break

@@ -91,7 +91,12 @@ func (p *pacer) isDue(t *topic.Topic, topics int, now time.Duration) bool {
 
 // caughtUp lets a table rest until its next interval.
 func (p *pacer) caughtUp(t *table) {
-	p.intervals[t.ID] = interval{servedAt: t.dueAt, fill: fillTime(t.sources), thrifty: p.thrifty}
+	servedAt := t.dueAt
+	if p.rounds == 1 {
+		// A band's first round is out of step. It counts for an interval that is about to begin.
+		servedAt += Period / 5
+	}
+	p.intervals[t.ID] = interval{servedAt: servedAt, fill: fillTime(t.sources), thrifty: p.thrifty}
 }
 
 // restsLong reports whether a table is resting, and may do so for longer than the default lag.
