@@ -25,7 +25,7 @@ func (s *scene) longRounds(n int, delay time.Duration) (*fleet, map[string]*atom
 	return f, delays
 }
 
-// No band can be taken, since all are late. Their files come at all stages between two commits.
+// All bands are late, and their files come at all stages between two commits. A compactor that has lost its band takes others now and then.
 func TestLateFilesGetEarlyCommitsButFewMore(t *testing.T) {
 	tier.Slow(t)
 	play(t, 1, func(s *scene) {
@@ -33,16 +33,24 @@ func TestLateFilesGetEarlyCommitsButFewMore(t *testing.T) {
 		busy := s.busy(4)
 		_, delays := s.longRounds(4, 3*time.Second)
 		s.flow(20*time.Second, busy...)
-		if worst := s.worstLag(time.Minute, busy); worst > targetLag {
-			s.t.Errorf("the table was %v behind", worst)
+		worst := s.worstLag(time.Minute, busy)
+		s.t.Logf("the table was %v behind at most", worst)
+		if worst > targetLag {
+			s.t.Fail()
 		}
 
 		for _, delay := range delays {
 			delay.Store(int64(6 * time.Second))
 		}
 		before := s.table(busy[0]).Root.Commits
-		s.flow(overload, busy...)
-		if commits := s.table(busy[0]).Root.Commits - before; commits > uint64(overload/commit.Spacing)*6/5+4 {
+		var committers []string
+		for range overload / time.Second {
+			s.flow(time.Second, busy...)
+			committers = slices.Compact(append(committers, s.plan()[0].Owner))
+		}
+		// Each committer begins with the leeway for three.
+		allowed := uint64(overload/commit.Spacing)*6/5 + 1 + 3*uint64(len(committers))
+		if commits := s.table(busy[0]).Root.Commits - before; commits > allowed {
 			s.t.Errorf("it had %d commits", commits)
 		}
 	})

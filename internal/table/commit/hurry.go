@@ -54,8 +54,13 @@ func (tb *table) isReady(t *topic.Topic, proposals []*index.Proposal, rest index
 	dueAt := tb.readyAt
 	if now := tb.Now(); !now.IsZero() && rest.Since == 0 {
 		for _, p := range proposals {
-			left := t.Config.TableLag()/100*latePercent - now.Sub(time.UnixMilli(p.Info.MinCommit))
-			if at := time.Now().Add(max(left, tb.lead)); !p.IsMerge() && p.HasObject() && at.Before(dueAt) {
+			age := now.Sub(time.UnixMilli(p.Info.MinCommit))
+			// Two seconds make no difference to a backlog.
+			if p.IsMerge() || !p.HasObject() || age > t.Config.TableLag() {
+				continue
+			}
+			left := t.Config.TableLag()/100*latePercent - age
+			if at := time.Now().Add(max(left, tb.lead)); at.Before(dueAt) {
 				dueAt = at
 			}
 		}
