@@ -45,11 +45,12 @@ The worst lag of each run, in seconds.
 
 ## What repeating the tests found
 
-Each passed its first runs, and then failed in 3 of 20 or 3 of 120.
+Each passed its first runs, and then failed when it was repeated.
 
 - **A new committer could not commit early,** so a takeover of the first band gave 10.25 to 10.75 s. **Wrong guess:** that the leeway had run out. Keeping it for the latest files made 15 runs of 40 fail. A backlog now gets no early commit, and a new committer may.
   The test's bound on commits had not allowed for a change of committer, and now does.
 - **With one node of eight hung, a table lagged by up to 17.75 s.** A commit met the bad node under six names in a row, and was half again as patient each time. Now only the last two tries are more patient. The worst of 240 runs was then 12.75 s, and that of the old code 13.25 in 120.
+- **A compactor that had just been dealt bands took another,** since it was not late yet. A later deal then threw its rounds away. It must now have ended a round of each.
 - **A band that had just moved was folded twice in half a second,** which cost a thrifty table a file.
 
 ## The compactors' CPU

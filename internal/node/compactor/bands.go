@@ -44,6 +44,7 @@ type bands struct {
 	committer *commit.Committer
 	standing  *standing
 	behind    atomic.Bool
+	untried   atomic.Bool // it has been dealt a band, and has yet to see how long that takes
 
 	lateAt atomic.Pointer[time.Time] // when one of its own rounds last was
 
@@ -78,11 +79,11 @@ func newBands(roster *roster, standing *standing, folder *fold.Folder, committer
 // Behind reports whether folding needs all that this compactor has.
 func (b *bands) Behind() bool { return b.behind.Load() }
 
-// isPressed reports whether this compactor is behind, or was late so recently that it would be no quicker than another.
+// isPressed reports whether this compactor is behind or may be, or was late so recently that it would be no quicker than another.
 func (b *bands) isPressed() bool {
 	const lately = 4 * fold.Period
 	lateAt := b.lateAt.Load()
-	return b.Behind() || lateAt != nil && time.Since(*lateAt) < lately
+	return b.Behind() || b.untried.Load() || lateAt != nil && time.Since(*lateAt) < lately
 }
 
 // Run follows the roster until ctx ends.
@@ -178,10 +179,12 @@ func (b *bands) startable(d *duties) (ready []index.Band) {
 // measure notes which bands are behind, and returns the rates that are newly known.
 func (b *bands) measure(d *duties) map[index.Band]int64 {
 	rates, late := map[index.Band]int64{}, 0
+	untried := len(b.awaited) > 0
 	for band, s := range b.stints {
 		if d.owners[band] != b.roster.name {
 			continue
 		}
+		untried = untried || !s.progress.Tried.Load() && d.Plan[band].TakenFrom == ""
 		behind := s.progress.Behind.Load()
 		if behind {
 			late++
@@ -200,6 +203,7 @@ func (b *bands) measure(d *duties) map[index.Band]int64 {
 		}
 	}
 	b.behind.Store(late > 0)
+	b.untried.Store(untried)
 	b.owned.Set(float64(len(b.stints)))
 	b.late.Set(float64(late))
 	return rates

@@ -23,6 +23,7 @@ type Progress struct {
 	Bytes  atomic.Int64 // of the events that were folded
 	Files  atomic.Int64 // that were made of them
 	Behind atomic.Bool  // rounds follow one another without a rest, or this one has outlasted its Period
+	Tried  atomic.Bool  // a round has ended
 
 	// Warm says that the Folder is known to have cores to spare. It is set before Run.
 	Warm bool
@@ -151,6 +152,7 @@ func (p *Progress) endRound(b *band) {
 	} else {
 		l.misses = 0
 	}
+	p.Tried.Store(true)
 	l.missed = false
 	l.lastTook = time.Since(l.began)
 	l.since = time.Time{}
