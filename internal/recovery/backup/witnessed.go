@@ -30,7 +30,7 @@ import (
 const (
 	// maxParallelStatements lets those of a large cluster be read in one round.
 	maxParallelStatements = 256
-	// witnessEvery is how soon a running broker notices a new era. Until there is one it reads nothing.
+	// witnessEvery is how soon a broker tries again to verify a new era. Until there is one it reads nothing.
 	witnessEvery = 100 * time.Millisecond
 	// Statements are read again after firstReread, and then after twice as long each time, for about a minute.
 	firstReread = time.Second
@@ -349,9 +349,13 @@ func inEachEra(ctx context.Context, c *cluster.Cluster, work func() error) {
 	retry := backoff.Backoff{Min: witnessEvery, Max: 2 * time.Second}
 	var done *cluster.Era
 	for ctx.Err() == nil {
+		next := c.NextEra()
 		switch era, _ := c.CurrentEra(); {
 		case done != nil && *done == era:
-			_ = backoff.Sleep(ctx, witnessEvery)
+			select {
+			case <-next:
+			case <-ctx.Done():
+			}
 		case work() == nil:
 			done = &era
 			retry.Reset()

@@ -96,6 +96,7 @@ type eras struct {
 	recorded    catalog.Revision // the newest revision of EraKey that the transcript is known to have
 	rollForward RollForward
 	awaitImage  func(context.Context, catalog.Revision) error
+	next        chan struct{} // closed and replaced when an era has begun
 
 	speaker atomic.Pointer[speaker]
 
@@ -106,13 +107,17 @@ type eras struct {
 }
 
 func newEras() *eras {
-	return &eras{news: make(chan struct{}, 1), asked: make(chan struct{}, 1), busy: make(chan struct{}, 1)}
+	return &eras{next: make(chan struct{}), news: make(chan struct{}, 1), asked: make(chan struct{}, 1), busy: make(chan struct{}, 1)}
 }
 
 func (e *eras) learn(k eraKeys) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	ended := k.begun == e.known.begun && e.known.isOpen() && !k.isOpen()
+	if k.begun > e.known.begun {
+		close(e.next)
+		e.next = make(chan struct{})
+	}
 	if k.begun > e.known.begun || ended {
 		e.known.begun = k.begun
 		e.known.rolling = k.rolling
@@ -158,6 +163,13 @@ func (c *Cluster) CurrentEra() (era Era, open bool) {
 	recorded := c.eras.isRecorded(known.begun)
 	ownBucket := int64(known.move.Revision) <= c.verifiedMove.Load()
 	return eraOf(c.identity.Epoch, known.begun), known.isOpen() && recorded && ownBucket && !c.doubts.hasLapsed()
+}
+
+// NextEra returns a channel that is closed once this node knows a newer era than it does now.
+func (c *Cluster) NextEra() <-chan struct{} {
+	c.eras.mu.Lock()
+	defer c.eras.mu.Unlock()
+	return c.eras.next
 }
 
 // Era waits until events may be claimed, and returns the era to claim them in.
