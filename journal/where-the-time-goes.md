@@ -66,7 +66,7 @@ Computing includes the network's tunnel, which runs on the same cores. The stage
 
 - **Brokers mostly wait.** A seat's machine computes a quarter of the time. A typical event is within twice the limit, and its excess is coordination: the wait for a flush (up to 100 ms), for earlier claims, and for earlier GETs.
 - **The p99 is twelve times the limit, and is all long tail: slower machines that kept their clients.** In the first 26 s, brokers that had just lost their seats applied backpressure to the clients that they still had, and acknowledgements took up to 19 s.
-  From the 45th to the 88th second, acknowledgements were on time and 3 to 5% of events reached consumers up to 11 s late. One seat's machine had lost 30% of its CPU, its reads took 805 ms on average, and it was not replaced.
+  From the 45th to the 88th second, acknowledgements were on time and 3 to 5% of events reached consumers up to 11 s late. One seat's machine had lost 30% of its CPU, and its reads took 805 ms on average, but [it was not the cause](a-new-seats-backlog.md#the-seat-whose-reads-took-805-ms).
 - **The last machine of most write stages had almost no work.** Those are spares and former seats with a handful of flushes. They matter only for the clients that they held.
 - **Compactors are busy,** at 64 to 82% of their machines, but half of a table's lag is the wait for the next round.
 - **The control had worse hosts** in its measured time, so its tail is no fair measure of the old code. The secured run had a starved store, so it does not show what TLS costs in latency. It shows about 3 cores of brokers and 4 of the store.
