@@ -38,6 +38,7 @@ It has no stolen CPU and no slow reply, and is 20 ms under the real median and a
 | A seat with 4 MB/s, every 135 ms; every 180 | 349; 397 | 497; 590 | 20.9; 15.7 |
 
 **The choice** is a flush every 93 ms for a full seat, which should bring the bill to $0.0088 a GiB. Both that and the gain are computed, since only separate machines have seats that the allowance binds.
+The change adds about $0.0005. A later run without it, whose starved consumers made 1,700 more GETs a second, was at $0.0093 already.
 One cell on one machine flushes every 90 ms either way, and had a usual p99 of 379 to 444 ms before and 382 to 389 after, in three runs each.
 
 **What stands in the way of 500** is the bill: 25 ms more would cost a quarter more. After that come the replies, since cells are cut by what is written and not by what is read. Fourteen seats served almost nothing, and seven over 85 MB/s.
