@@ -44,7 +44,16 @@ On crowded cores, three runs of three swapped a seat as slow within seconds of t
 A broker that has joined again now assumes a backlog for 6 s. In one further run no seat moved for 39 s.
 
 **That did not put those runs on time.** Nine brokers with 20,000 events/s, on four cores that other clusters shared, were still late 40 s after the restart, with and without it. Want of CPU is the likely cause, and was not shown.
-On the quiet machine producers had caught up 4 to 6 s after the first acknowledgement, but the p99 to consumers was still 6 to 15 s when the runs ended, 10 s after it. **So "on time 30 s later" has not been seen.**
+On the quiet machine producers had caught up 4 to 6 s after the first acknowledgement, but the p99 to consumers was still 6 to 15 s when the runs ended, 10 s after it. The load's replay began during those outages.
+
+Three more alternate runs of `ec04f35a` and `247c6fee` went on for 34 s after the members' start. They had the quiet machine, 100 brokers, 150,000 events/s and 160 MB, and no final checks. The replay began after the outage.
+
+| Seconds from the members' start, to the end of a period of 2 s | Before | After |
+|---|---|---|
+| Writes are back | 8, 7, 12 | 7, 6, 5 |
+| The p99 is under a second, and stays so | 18, 11, 18 | 9, 10, 9 |
+
+The old code's third run again had two incarnations. **Nothing has been run at the peak's rate, where a backlog has less room.**
 
 ## One member
 
