@@ -16,7 +16,7 @@ The first was reproduced. The others are read from the metrics and the code.
 | Retries kept their place in the window while their originals were read. A limit begins by emptying the window, so nobody got in | A request gives its place up when it is found to have retries. Memory still bounds them | Only a unit test |
 | Three seconds of slow calls stopped twins for 30 | For 4 s the first time in a minute, unless the store refuses calls | Only a unit test |
 
-Together, on one cell of brokers with two cores each, at 115,000 events/s: a seat hangs for 3 s and dies, and its successor dies with part of the backlog unanswered (`bench/successor` on the branch `tail-trials`). Three runs each:
+Together, on one cell of brokers with two cores each, at 115,000 events/s: a seat hangs for 3 s and dies, and its successor dies with part of the backlog unanswered (`bench/successor` at `f02aa51d`, on the branch `tail-trials`). Three runs each:
 
 | | Before | After |
 |---|---|---|

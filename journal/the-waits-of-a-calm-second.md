@@ -14,7 +14,7 @@ From the metrics of 50 seats in that plain run:
 
 ## The options
 
-A model of one cell: ten producers a seat with that window, claims and GETs in order, the `standard` store with the overheads above, and 11 MB/s of segments a seat. It is `bench/waits` on the branch `tail-trials`.
+A model of one cell: ten producers a seat with that window, claims and GETs in order, the `standard` store with the overheads above, and 11 MB/s of segments a seat. It is `bench/waits` at `f02aa51d`, on the branch `tail-trials`.
 Each row is 40 simulated minutes with one change. Cost is a seat's requests a second, priced as PUTs, with the compactors' GETs. About 30 is what $0.009 a GiB allows 39 seats.
 It has no stolen CPU and no slow reply, and is 20 ms under the real median and about 100 under the real p99. On one machine it is 14 ms over. So only its differences count.
 
