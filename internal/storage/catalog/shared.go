@@ -6,15 +6,29 @@ import (
 	"time"
 )
 
-// shareWithin is how long a read waits for company. So a node sends a hundred requests a second at most for each revision.
-const shareWithin = 10 * time.Millisecond
+const (
+	// shareWithin is how long a read waits for company. So a node sends a hundred requests a second at most for each revision.
+	shareWithin = 10 * time.Millisecond
+	// maxSharedRequests bounds the requests for Latest that are under way. So a slower catalog gets fewer
+	// and larger ones. Those for a revision need no bound, since each follows one of these.
+	maxSharedRequests = 4
+)
 
 // Share returns a Reader that sends the reads of one revision which come close together as one request.
 // Each read of Latest still sees all that was acknowledged before it began.
-func Share(r Reader) Reader { return &shared{Reader: r, gathering: map[Revision]*sharedRequest{}} }
+func Share(r Reader) Reader { return newShared(r, shareWithin) }
+
+// ShareWhenBusy is Share for reads that somebody waits for. They are held only while several requests are under way.
+func ShareWhenBusy(r Reader) Reader { return newShared(r, 0) }
+
+func newShared(r Reader, within time.Duration) *shared {
+	return &shared{Reader: r, within: within, underWay: make(chan struct{}, maxSharedRequests), gathering: map[Revision]*sharedRequest{}}
+}
 
 type shared struct {
 	Reader
+	within   time.Duration
+	underWay chan struct{}
 
 	mu        sync.Mutex
 	gathering map[Revision]*sharedRequest // not yet sent
@@ -59,7 +73,7 @@ func (s *shared) join(ctx context.Context, at Revision, ranges []Range) (_ *shar
 		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		request = &sharedRequest{cancel: cancel, done: make(chan struct{})}
 		s.gathering[at] = request
-		time.AfterFunc(shareWithin, func() { s.send(ctx, at, request) })
+		time.AfterFunc(s.within, func() { s.send(ctx, at, request) })
 	}
 	first = len(request.ranges)
 	request.ranges = append(request.ranges, ranges...)
@@ -86,6 +100,13 @@ func (s *shared) close(at Revision, request *sharedRequest) {
 }
 
 func (s *shared) send(ctx context.Context, at Revision, request *sharedRequest) {
+	if at == Latest {
+		select {
+		case s.underWay <- struct{}{}:
+			defer func() { <-s.underWay }()
+		case <-ctx.Done():
+		}
+	}
 	s.mu.Lock()
 	s.close(at, request)
 	s.mu.Unlock()

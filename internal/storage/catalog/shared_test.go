@@ -64,3 +64,51 @@ func TestSharedReadsAreFewAndEachGetsItsOwnFreshAnswer(t *testing.T) {
 		})
 	}
 }
+
+// A slowReader takes a second over each request, and notes how many it has had at once.
+type slowReader struct {
+	Reader
+	underWay, most atomic.Int64
+}
+
+func (r *slowReader) Read(ctx context.Context, at Revision, ranges ...Range) (View, error) {
+	if n := r.underWay.Add(1); n > r.most.Load() {
+		r.most.Store(n)
+	}
+	defer r.underWay.Add(-1)
+	view, err := r.Reader.Read(ctx, at, ranges...)
+	time.Sleep(time.Second)
+	return view, err
+}
+
+func TestASlowCatalogGetsFewSharedRequestsAndEveryReadIsFresh(t *testing.T) {
+	for _, share := range []func(Reader) Reader{Share, ShareWhenBusy} {
+		synctest.Test(t, func(t *testing.T) {
+			memory := NewMemory()
+			slow := &slowReader{Reader: memory}
+			shared := share(slow)
+			var wg sync.WaitGroup
+			for i := range 300 {
+				time.Sleep(11 * time.Millisecond)
+				wg.Go(func() {
+					key := fmt.Sprint("key", i)
+					if _, err := memory.Commit(t.Context(), Txn{Then: []Op{Put(key, []byte(key))}}); err != nil {
+						t.Error(err)
+					}
+					// Some give up while they are held. The rest wait for one request before their own.
+					patience := []time.Duration{time.Millisecond, 2100 * time.Millisecond}[min(i%7, 1)]
+					ctx, cancel := context.WithTimeout(t.Context(), patience)
+					defer cancel()
+					if item, err := Get(ctx, shared, key); patience > time.Second && string(item.Value) != key {
+						t.Errorf("%s: got %v, %v", key, item, err)
+					}
+				})
+			}
+			wg.Wait()
+			time.Sleep(time.Second)
+			if most := slow.most.Load(); most > maxSharedRequests {
+				t.Errorf("%d requests were under way at once", most)
+			}
+		})
+	}
+}
