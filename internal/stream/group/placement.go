@@ -6,11 +6,35 @@ package group
 // So only a few brokers coordinate, and commits cost a cluster of any size a fixed amount.
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
+
+const (
+	// A read of the routing lists every broker. After one that took slowRoutes, clients
+	// cause no other for routesRestRatio times as long, up to longestRoutesRest.
+	slowRoutes        = 10 * time.Millisecond
+	routesRestRatio   = 20
+	longestRoutesRest = 5 * time.Second
+)
+
+// refreshRoutes is for a client that looks for its coordinator. Routes that have missed a change would send it to
+// the same wrong broker time after time. That is rare, so it is not worth much of a busy catalog's time.
+func (c *Coordinator) refreshRoutes(ctx context.Context) error {
+	began := time.Now()
+	if until := c.routesRest.Load(); until != nil && began.Before(*until) {
+		return nil
+	}
+	err := c.cfg.Router.Sync(ctx)
+	if took := time.Since(began); took >= slowRoutes {
+		c.routesRest.Store(new(time.Now().Add(min(routesRestRatio*took, longestRoutesRest))))
+	}
+	return err
+}
 
 // place says who should coordinate a group: the broker that last wrote for it, for as long as that is
 // a coordinator. A broker reads the routing afresh before it takes a group, so two cannot keep taking it from each other.
