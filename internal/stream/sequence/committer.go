@@ -29,6 +29,7 @@ type committer struct {
 
 	mu   sync.Mutex
 	took usualTime
+	last time.Time // when a transaction ended
 }
 
 // A step is one band's append.
@@ -85,6 +86,13 @@ func (c *committer) usual() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return time.Duration(c.took)
+}
+
+// isStrained reports whether the catalog is slow, as far as this broker knows.
+func (c *committer) isStrained() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Duration(c.took) >= slowLook && time.Since(c.last) < callTimeout
 }
 
 // commitOne sends a step, and waits for its result.
@@ -155,6 +163,7 @@ func (c *committer) noteTransaction(took time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.took.add(took)
+	c.last = time.Now()
 }
 
 // learnWhy is for a transaction that conflicted: a topic was deleted, the rights changed, or the horizon rose. If these reads fail,

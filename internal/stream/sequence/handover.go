@@ -66,7 +66,9 @@ func (t *tenure) considerHandover() {
 		t.hintedSince = time.Now()
 	}
 	tooSoon := time.Since(t.hintedSince) < handoverAfter || time.Since(t.began) < minTenure
-	if (tooSoon || t.staysToTidy()) && !leaving {
+	// A slow catalog ends brokers' leases, so the hints keep changing. A tenure needs one call
+	// for a commit, and its successor would need several in a row before its first.
+	if (tooSoon || t.staysToTidy() || t.s.committer.isStrained()) && !leaving {
 		return
 	}
 	if t.resigning.IsZero() {

@@ -33,9 +33,9 @@ func (b *band) seekTenure(ctx context.Context) {
 	if next == doNothing {
 		return
 	}
-	dated := b.takeover.datedTerm
+	dated, known := b.takeover.datedTerm, b.takeover.knownHead
 	b.s.tasks.Go(func() {
-		seen, err := b.look(ctx, dated, next == doInspect)
+		seen, err := b.look(ctx, dated, known, next == doInspect)
 		b.post(func() {
 			if err != nil {
 				b.fail(err)
@@ -53,8 +53,8 @@ func (b *band) seekTenure(ctx context.Context) {
 	})
 }
 
-// look finds out who holds the band. dated is a term whose age is known already.
-func (b *band) look(ctx context.Context, dated lane.Position, inspect bool) (seen sighting, err error) {
+// look finds out who holds the band. dated is a term whose age is known already, and known a position that the band has reached.
+func (b *band) look(ctx context.Context, dated, known lane.Position, inspect bool) (seen sighting, err error) {
 	if inspect {
 		if _, err := b.read(ctx); err != nil {
 			return sighting{}, err
@@ -67,7 +67,7 @@ func (b *band) look(ctx context.Context, dated lane.Position, inspect bool) (see
 	if err != nil {
 		return sighting{}, err
 	}
-	view, err := b.s.cfg.Catalog.Read(ctx, catalog.Latest, b.id.NewestEntry())
+	view, err := b.readNewest(ctx, known)
 	if err != nil {
 		return sighting{}, err
 	}
@@ -85,11 +85,24 @@ func (b *band) look(ctx context.Context, dated lane.Position, inspect bool) (see
 		return seen, nil
 	}
 	seen.age = contestMemory // if the opener has been trimmed
-	item, err := catalog.Get(ctx, b.s.cfg.Catalog, b.id.Key(seen.newest.Term))
+	item, err := catalog.Get(ctx, b.s.looks, b.id.Key(seen.newest.Term))
 	if opener, absent := lane.DecodeBandItem(item); absent == nil {
 		seen.age = b.s.cfg.Now().Sub(time.UnixMilli(opener.TimeMs))
 	}
 	return seen, err
+}
+
+// readNewest spares the catalog a walk over the keys before known, which is nearly all that a look costs it.
+func (b *band) readNewest(ctx context.Context, known lane.Position) (catalog.View, error) {
+	if known > 0 {
+		recent := b.id.NewestEntry()
+		recent.Start = b.id.Key(known)
+		// It finds nothing if the band has been deleted, or the catalog rolled back.
+		if view, err := b.s.looks.Read(ctx, catalog.Latest, recent); err != nil || view.First(0).Revision != 0 {
+			return view, err
+		}
+	}
+	return b.s.looks.Read(ctx, catalog.Latest, b.id.NewestEntry())
 }
 
 func (b *band) read(ctx context.Context) (*lane.BandLog, error) {

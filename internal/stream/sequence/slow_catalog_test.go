@@ -70,3 +70,25 @@ func TestABrokerThatIsCutOffGetsItsTurnsThoughTheCatalogIsSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestNoBandIsHandedOverUntilASlowCatalogIsQuickAgain(t *testing.T) {
+	inZones(t, func(t *testing.T, z *zones) {
+		for _, b := range z.brokers {
+			b.catalog.SetFaults(catalog.Faults{Latency: 400 * time.Millisecond})
+		}
+		z.during(20 * time.Second)
+		z.hint.Store(2)
+		z.during(30 * time.Second)
+		if n := z.count("sequencer_handovers_total"); n > 0 {
+			t.Errorf("%d handovers", n)
+		}
+
+		for _, b := range z.brokers {
+			b.catalog.SetFaults(catalog.Faults{})
+		}
+		z.during(10 * time.Second)
+		if z.brokers[1].count("sequencer_bands") != 1 {
+			t.Error("the band has not followed the hint")
+		}
+	})
+}

@@ -30,6 +30,10 @@ const (
 
 	// slowLook is how long a look at the catalog may take before the catalog is suspected, and not the sequencer.
 	slowLook = 250 * time.Millisecond
+	// After a slow look, writers that only insist cause no other for restingLooks times as long, up to maxLookRest.
+	// A slow catalog makes all of them overdue, so their looks would keep it slow.
+	restingLooks = 4
+	maxLookRest  = 4 * time.Second
 	// joinLife is how long a Join is acted on. Its writer repeats it sooner, if it still has a reason.
 	joinLife = time.Second
 	// inspectEvery is how often a band with a damaged entry is read again.
@@ -54,6 +58,7 @@ type takeover struct {
 	phase phase
 	joins []waitingJoin // one for each session at most
 
+	knownHead     lane.Position // as of the last look
 	datedTerm     lane.Position // the last whose age was looked at
 	termBegan     time.Time
 	notice        notice
@@ -62,6 +67,7 @@ type takeover struct {
 	waitBegan     time.Time
 	truce         penalty
 	lastSlowLook  time.Time
+	restsUntil    time.Time // see restingLooks
 	lastKnock     time.Time
 	damaged       time.Time // when the band was last read, if that found damage
 	replaced      int32     // the broker that the band was last taken from, while returnWait lasts
@@ -166,7 +172,8 @@ func (k *takeover) tick() action {
 	}
 	resting := time.Since(k.damaged) < inspectEvery
 	k.putOff(func(j waitingJoin) bool { return resting || time.Since(j.at) > joinLife })
-	if len(k.joins) == 0 {
+	onlyInsist := !slices.ContainsFunc(k.joins, func(j waitingJoin) bool { return !j.insists || j.Replace != Nobody })
+	if len(k.joins) == 0 || onlyInsist && time.Now().Before(k.restsUntil) {
 		return doNothing
 	}
 	k.phase = looking
@@ -179,6 +186,9 @@ func (k *takeover) tick() action {
 // sighted answers the waiting Joins, or has a term opened for them.
 func (k *takeover) sighted(seen sighting, hinted int32) action {
 	k.phase = idle
+	if seen.newest != nil {
+		k.knownHead = seen.newest.Position
+	}
 	holder := holderAfter(seen.newest)
 	complains := func(j waitingJoin) bool { return j.Replace != Nobody || j.insists }
 	switch {
@@ -193,6 +203,9 @@ func (k *takeover) sighted(seen sighting, hinted int32) action {
 		k.phase = opening
 		return k.race()
 	default:
+		if seen.took >= slowLook {
+			k.restsUntil = time.Now().Add(min(restingLooks*seen.took, maxLookRest))
+		}
 		k.putOff(naming(holder))
 		// A complaint goes along, or a holder that has resigned would send the writer back to whoever failed it.
 		k.redirect(holder, func(j *Join) int32 { return j.Replace })

@@ -190,3 +190,21 @@ func TestAThirdBrokerGetsATurnWhileTwoTakeTheBandFromEachOther(t *testing.T) {
 		knownbug.Shows(t, verdict)
 	})
 }
+
+func TestAfterASlowLookOnlyAComplaintOrAHandoverCausesAnotherAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slowly := heldBy(other, 0)
+		slowly.took = 2 * slowLook
+		sentOn := &Redirect{To: other, Replace: Nobody}
+		d := newDrive(t)
+		d.want(d.ask(Nobody, true, slowly, other), doNothing, sentOn)
+		d.want(d.ask(Nobody, false, slowly, self), doNothing, sentOn)
+		d.want(d.ask(third, true, slowly, other), doNothing, &Redirect{To: other, Replace: third})
+
+		for began := time.Now(); time.Since(began) < restingLooks*slowly.took; time.Sleep(100 * time.Millisecond) {
+			d.join(d.writer, &Join{Replace: Nobody}, true)
+			d.want(d.tick(), doNothing)
+		}
+		d.want(d.tick(), doLook)
+	})
+}
