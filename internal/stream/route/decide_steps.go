@@ -17,6 +17,9 @@ const (
 
 	// The seats that many partitions have got as a guess are kept as far as each has neededLoad, so traffic can still grow fivefold.
 	neededLoad = 0.25
+	// Giving them up only saves money. So it waits until the cluster has carried its traffic with ease for warmUp,
+	// by when clients have connected, tables have had their first commits, and bands their first checkpoints.
+	warmUp = 2 * time.Minute
 	// steadyWithin is how much the newest samples may differ from the longer mean, in a load that has stopped rising.
 	steadyWithin = 0.15
 )
@@ -59,7 +62,7 @@ func (d *draft) evenOutInSteps(w weights, now time.Time) (moves []string) {
 
 // sizeByLoad finds out, once, how many of the cells that the partitions have got as a guess the steady traffic does not need.
 func (d *draft) sizeByLoad(o observation) []string {
-	if d.Sized || d.cellsGuessed() == d.cellsKept() || d.Backlog.lasts() {
+	if d.Sized || d.cellsGuessed() == d.cellsKept() || d.Backlog.lasts() || !o.history.easyFor(warmUp, o.now) {
 		return nil
 	}
 	newest, _ := o.history.lasting(d, firstSamples)
@@ -77,6 +80,10 @@ func (d *draft) sizeByLoad(o observation) []string {
 // mergeSurplus makes one step of the merges that are owed.
 func (d *draft) mergeSurplus(o observation) (moves []string) {
 	if d.Surplus <= 0 || d.Backlog.lasts() || d.Evened.within(stepRest, o.now) {
+		return nil
+	}
+	// If a step has made trouble, the next waits as long as the first. One merge may be owed for a split.
+	if d.Sized && d.Surplus > 1 && !o.history.easyFor(warmUp, o.now) {
 		return nil
 	}
 	w, _ := o.history.lasting(d, surgeSamples)

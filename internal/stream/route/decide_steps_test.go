@@ -68,7 +68,7 @@ func TestManyQuietPartitionsKeepFewSeats(t *testing.T) {
 			if spares := len(f.table.Spares()); spares < 75 {
 				t.Errorf("the cold cluster has %d spares", spares)
 			}
-			f.run(rate, 11*time.Second)
+			f.run(rate, warmUp+11*time.Second)
 			if f.run(rate, 45*time.Second); f.step > 0.125 {
 				t.Errorf("%v moved %.0f%% at once", f.moves, 100*f.step)
 			}
@@ -91,4 +91,22 @@ func TestSeatsAreNotGivenUpWhileTheFirstTrafficStillRises(t *testing.T) {
 		f.wantStill("while it rises", math.Min(1, float64(second)/30)*3*fleetPeak, time.Second)
 	}
 	f.wantShape("in the end", 39, 39, 1.2*SeatEvents)
+}
+
+func TestSeatsAreNotGivenUpWhileTheClusterWarmsOrTheCatalogIsStrained(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	const rate = 300_000
+	f := newFleet(t, threeZones...)
+	f.reshape(smallTopics(t, slices.Repeat([]int32{400}, 200)...), func(int) float64 { return 1 })
+	f.wantStill("while it warms", rate, warmUp-10*time.Second)
+	f.catalogMs = 2 * strainedCatalogMs
+	f.wantStill("while the catalog is strained", rate, 30*time.Second)
+	f.catalogMs = 0
+	f.wantStill("just afterwards", rate, warmUp-10*time.Second)
+	if f.run(rate, 13*time.Second); f.moves[moveMerge] == 0 || f.view.seating.Surplus < 2 {
+		t.Fatalf("want merges under way, got %v with %d to come", f.moves, f.view.seating.Surplus)
+	}
+	f.catalogMs = 2 * strainedCatalogMs
+	f.wantStill("when merges have strained the catalog", rate, 30*time.Second)
 }

@@ -30,6 +30,9 @@ const (
 	// A backlog that has lasted for hinderedSamples while every seat had room is one too, if they then take more.
 	hinderedSamples = 5
 
+	// A catalog that takes strainedCatalogMs for most seats has little room for the work of a move.
+	strainedCatalogMs = 100
+
 	// narrowMemory is longer than a witness rests.
 	narrowMemory = 10 * time.Second
 )
@@ -47,6 +50,9 @@ type history struct {
 	// A stall is a backlog that more seats would not cure: the traffic has fallen, since something has failed that
 	// all need, or others take the seats' CPU. What they take then and just after is not the demand.
 	collapsed, catchingUp time.Time // when it last was
+
+	// easySince is since when there has been traffic, with no backlog, stall or strained catalog. It is zero while that is not so.
+	easySince time.Time
 
 	hindered int // samples in a row, of a backlog in which no cell was overloaded
 
@@ -142,6 +148,12 @@ func (h *history) sample(d *draft, reports []receivedReport, now time.Time) {
 	case h.stalled(now) && (backlog || overloaded):
 		h.catchingUp = now
 	}
+	switch {
+	case backlog || h.stalled(now) || events <= idleBelow*d.seatEvents() || strainsCatalog(fresh):
+		h.easySince = time.Time{}
+	case h.easySince.IsZero():
+		h.easySince = now
+	}
 	if h.stalled(now) {
 		h.recent = nil // nothing is learned from it
 		return
@@ -150,6 +162,24 @@ func (h *history) sample(d *draft, reports []receivedReport, now time.Time) {
 		h.usual += (events - h.usual) / usualMemory
 	}
 	h.notePeak()
+}
+
+func (h *history) easyFor(span time.Duration, now time.Time) bool {
+	return !h.easySince.IsZero() && now.Sub(h.easySince) >= span
+}
+
+// strainsCatalog reports whether most of the brokers that call the catalog find it slow.
+func strainsCatalog(reports []receivedReport) bool {
+	var calling, slow int
+	for _, r := range reports {
+		if delay, known := r.Vitals.Delays[vitals.Catalog]; known && r.Vitals.Working {
+			calling++
+			if delay.LastingMs >= strainedCatalogMs {
+				slow++
+			}
+		}
+	}
+	return slow > calling/2
 }
 
 // notePeak lets the peak fade by one sample, and raises it to the load that has lasted.
