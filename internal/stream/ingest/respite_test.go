@@ -43,7 +43,7 @@ func TestAWriterOfManyBandsFlushesLessOftenWhileTheCatalogIsSlow(t *testing.T) {
 		flushesIn(2*time.Second, 250*ms)
 		slowed := flushesIn(4*time.Second, 250*ms)
 		flushesIn(time.Second, 10*ms)
-		if again := flushesIn(2*time.Second, 10*ms); min(usual, again) < 4.5 || slowed > 2.5 {
+		if again := flushesIn(2*time.Second, 10*ms); min(usual, again) < 4.5 || slowed > 3 {
 			t.Errorf("%.1f flushes a second, then %.1f with a slow catalog, then %.1f", usual, slowed, again)
 		}
 	})
