@@ -89,6 +89,19 @@ func TestASurgeOnFewPartitionsSplitsTheirCellInSeconds(t *testing.T) {
 		t.Errorf("afterwards, the moves were %v", f.moves)
 	}
 	f.wantShape("in the surge", 15, 18, 1.1*splitAbove*SeatEvents) // a hot lane has that much noise
+	const seconds = 30
+	means := map[int32]float64{}
+	for range seconds {
+		f.wantStill("in the surge", fleetPeak, time.Second)
+		for id, load := range f.loads {
+			means[id] += load / seconds
+		}
+	}
+	for id, mean := range means {
+		if mean > splitAbove*SeatEvents {
+			t.Errorf("seat %d keeps %.0f events a second", id, mean)
+		}
+	}
 	for _, id := range f.table.Lanes() {
 		if before.cells.cellOf(id) != 6 && f.table.InZone("a").Lane(id) != before.InZone("a").Lane(id) {
 			t.Fatalf("lane %d of another cell has moved", id)
