@@ -6,7 +6,7 @@
 
 | Test | The change | The strict form | Now |
 |---|---|---|---|
-| `TestAHungStoreNodeMakesNoTableLate` | Names are dealt in turn, not by hash, so no two in a row hang | **Breaks promise 35:** 15.75 s in 1 of 60 runs with one node of 8. With one of 20, all 60 passed | `TestARunOfNamesOnAHungStoreNodeMakesNoTableLate` is expected to fail. Runs of 2, 4 and 6 names gave 8.75, 14.5 and 15.75 s, the worst of three each |
+| `TestAHungStoreNodeMakesNoTableLate` | Names are dealt in turn, not by hash, so no two in a row hang | **Breaks promise 35:** 15.75 s in 1 of 60 runs with one node of 8. With one of 20, all 60 passed | `TestARunOfNamesOnAHungStoreNodeMakesNoTableLate` is expected to fail. Runs of 2, 4 and 6 names gave 8.75, 14.5 and 15.75 s, the worst of three each. With 12, as it has, a table stands still for most of the minute |
 | `TestAReplayTakesWhatTheLinkHasSpare` | 50 ms for 40, and five more seconds skipped after a change | A link that narrows failed 24 of 30. The other cases passed all | 40 ms is back: 37 at worst in 300 runs. The narrowing link still skips those seconds, and has a test that is expected to fail: 1.2 s at best in 100 |
 | `TestASurgeOnFewPartitionsSplitsTheirCellInSeconds` | A tenth more load on the busiest seat | One second's noise crosses the limit, at up to 52,959 for 52,000. The mean is 50,741 | The old limit holds for each seat's mean too |
 | `TestATwinThatHasJustLostKeepsItsConnection` | It passes, and its known issue was deleted | The twin of a GET over 256 KiB is still cancelled | That has a known issue and a test |
