@@ -53,6 +53,7 @@ type history struct {
 	catalogStuck series
 
 	recentLoad, usualLoad float64 // bytes a second
+	record                record
 	busy, stolen          float64
 	processorsAt          time.Time
 
@@ -88,13 +89,12 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 	switch {
 	case !h.seated.Load() || len(h.traffic.within(now, newcomerTime)) == 0:
 		h.workingSince = time.Time{}
+		h.record = record{}
 	case v.Working && h.workingSince.IsZero():
 		h.workingSince = now
 	}
 	if v.Working {
-		usedUp := h.busy >= fullBusy || h.from.Strained != nil && h.from.Strained()
 		v.LoadKB = int(h.recentLoad / 1000)
-		v.Full = usedUp && h.recentLoad >= keptLoad*h.usualLoad
 		v.Limited = h.from.Limited != nil && h.from.Limited()
 		stillBehind := v.Limited && h.Report().Newcomer && now.Sub(h.workingSince) < longestNewcomer
 		v.Newcomer = now.Sub(h.workingSince) < newcomerTime || stillBehind
@@ -102,8 +102,23 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 		// When all turn slow, the shorter span shows it first. When they recover, the quickest does.
 		v.QuickestUploadMs = int(h.signals[Upload].quickest(now, callRule.peakSpan).Milliseconds())
 		v.UsualUploadMs = int(h.signals[Upload].within(now, callRule.span).median().Milliseconds())
+		uploadMs := h.recentUploadMs(now, v)
+		h.record.note(v, uploadMs, h.recentLoad, s.span)
+		// A process that is short of CPU finds every call slow.
+		starved := h.busy >= fullBusy || v.Delays[CPU].LastingMs >= limits[CPU].behind
+		if !starved && h.record.hasDoneBetter(uploadMs) {
+			v.HinderedMs = uploadMs
+		}
+		usedUp := h.busy >= fullBusy || h.from.Strained != nil && h.from.Strained()
+		v.Full = usedUp && h.recentLoad >= keptLoad*h.usualLoad && v.HinderedMs == 0
 	}
 	return &snapshot{Vitals: v, lost: h.lost, busy: h.busy}
+}
+
+// recentUploadMs is how long uploads take now. The lasting delay shows a change sooner, and the median a queue that comes and goes.
+func (h *history) recentUploadMs(now time.Time, v Vitals) int {
+	median := h.signals[Upload].within(now, callRule.span/2).median()
+	return max(v.Delays[Upload].LastingMs, int(median.Milliseconds()))
 }
 
 func (h *history) add(signal Signal, now time.Time, delay time.Duration) {

@@ -139,7 +139,14 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 	if finding, slow := judgeClients(seat, peers); slow {
 		return finding, isSlow
 	}
+	// So little traffic fills no link, and to leave this broker out may use up the room for one that is sick.
+	if seat.Vitals.LoadKB < lightLoadKB {
+		return Finding{}, result
+	}
 	if finding, slow := judgeLag(seat, others); slow {
+		return finding, isSlow
+	}
+	if finding, slow := judgeShrunkLink(seat, others); slow {
 		return finding, isSlow
 	}
 	return Finding{}, result
@@ -173,6 +180,29 @@ func judgeLag(seat Report, others []Report) (_ Finding, slow bool) {
 	usual, _ := usualPeak(others, Lag)
 	slow = seat.Vitals.Noise > lowerThird(grades) && own > limits[Lag].beside(usual)
 	return Finding{ID: seat.ID, Signal: Lag, DelayMs: own, PeersMs: usual}, slow
+}
+
+// judgeShrunkLink finds a seat whose link still carries its producers' events, but not its consumers' too.
+// They fall behind, while the queue that they keep on the link adds too little to an upload to convict it alone.
+func judgeShrunkLink(seat Report, others []Report) (_ Finding, slow bool) {
+	own := seat.Vitals
+	if own.HinderedMs == 0 || own.Delays[Lag].LastingMs <= limits[Lag].floor {
+		return Finding{}, false
+	}
+	// Its record rules out its own load, so any seat will do to rule out the store.
+	var bounds []int
+	for _, other := range others {
+		if v := other.Vitals; v.UsualUploadMs > 0 && !v.Newcomer {
+			// A peak far above the median may be a store that is turning slow for all, and may rise further.
+			peak := v.Delays[Upload].PeakMs
+			bounds = append(bounds, max(peak+(peak-v.UsualUploadMs)/3, worseThanEver.beside(v.UsualUploadMs)))
+		}
+	}
+	if len(bounds) == 0 {
+		return Finding{}, false
+	}
+	usual, _ := usualPeak(others, Upload)
+	return Finding{ID: seat.ID, Signal: Upload, DelayMs: own.HinderedMs, PeersMs: usual}, own.HinderedMs > lowerThird(bounds)
 }
 
 // isPresent reports whether a broker's delays show how things are now, for one that is well.

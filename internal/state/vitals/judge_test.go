@@ -376,6 +376,76 @@ func TestAFullSeatThatGetsMuchLessDoneIsFound(t *testing.T) {
 	})
 }
 
+// The other seat has too little work to be a peer, and the capped one still carries most of its load.
+func TestTheOnlyBusySeatIsFoundWhenItsLinkShrinks(t *testing.T) {
+	for name, c := range map[string]condition{
+		"producers wait":      {loadPercent: 80, toStore: 400 * ms, strained: true, limited: true},
+		"only to the store":   {toStore: 250 * ms, strained: true},
+		"only consumers wait": {toStore: 130 * ms, lag: 2 * time.Second, strained: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withFleet(t, 2, 2, func(t *testing.T, f *fleet) {
+				f.afflict(condition{loadPercent: 1}, 1, 2)
+				time.Sleep(time.Minute)
+				f.afflict(c, 0, 1)
+				time.Sleep(inTime)
+				f.wantFound(t, 0, 1, Upload)
+			})
+		})
+	}
+}
+
+func TestASeatWhoseShrunkLinkHardlySlowsItsUploadsIsFound(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 2, 2, func(t *testing.T, f *fleet) {
+		f.afflict(condition{loadPercent: 1}, 1, 2)
+		f.afflict(condition{loadPercent: 70, toStore: 15 * ms, lag: 2 * time.Second, strained: true}, 0, 1)
+		time.Sleep(inTime)
+		var verdict error
+		if slow := f.findings().Slow; len(slow) != 1 || slow[0].ID != 0 {
+			verdict = fmt.Errorf("found %v", slow)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
+func TestASuccessorWhoseLinkIsJustAsFullKeepsItsSeat(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 2, 2, func(t *testing.T, f *fleet) {
+		f.afflict(condition{loadPercent: 1}, 1, 2)
+		for _, seated := range []bool{false, true} {
+			f.brokers[0].meter.SetSeated(seated)
+			time.Sleep(500 * ms)
+		}
+		f.afflict(condition{loadPercent: 80, toStore: 400 * ms, lag: 2 * time.Second, strained: true}, 0, 1)
+		time.Sleep(time.Minute)
+		f.wantNobody(t)
+	})
+}
+
+func TestConsumersThatLagOnAStoreThatIsSlowForAllAreNoFinding(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 3, 2, func(t *testing.T, f *fleet) {
+		for _, extra := range []time.Duration{0, 100 * ms, 0, 300 * ms, 0, 700 * ms, 0} {
+			f.afflict(condition{toStore: extra, lag: 2 * time.Second, strained: true}, 0, 5)
+			time.Sleep(15*time.Second + 37*ms)
+		}
+		f.wantNobody(t)
+	})
+}
+
+func TestALateConsumerConvictsNoSeatThatHasHardlyAnyTraffic(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 3, 2, func(t *testing.T, f *fleet) {
+		f.afflict(condition{loadPercent: 1}, 0, 1)
+		time.Sleep(inTime)
+		f.afflict(condition{loadPercent: 1, stolen: 0.45, lag: 5 * time.Second}, 0, 1)
+		time.Sleep(20 * time.Second)
+		f.wantNobody(t)
+	})
+}
+
 func TestStalledSparesComeLastByTheTimeThatASeatIsFound(t *testing.T) {
 	t.Parallel()
 	withFleet(t, 3, 6, func(t *testing.T, f *fleet) {

@@ -29,6 +29,8 @@ type Vitals struct {
 	LoadKB int `json:"load_kb,omitempty"`
 	// Full says that its processors or its link are used up, while it gets as much done as ever.
 	Full bool `json:"full,omitempty"`
+	// HinderedMs is how long its uploads take, if it has carried as much with much quicker ones. Then it is not Full.
+	HinderedMs int `json:"hindered_ms,omitempty"`
 	// Limited says that it holds its producers back.
 	Limited bool `json:"limited,omitempty"`
 	// Newcomer says that it has only just begun to work in its seat, and may be taking all that its clients had held back.
