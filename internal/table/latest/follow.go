@@ -16,8 +16,16 @@ import (
 
 // An extent is what a table has of one partition.
 type extent struct {
-	first, compactedTo record.Offset
-	lost               int64
+	first record.Offset
+	// compactedTo and erasedTo are the ends of the last runs with such holes.
+	compactedTo, erasedTo record.Offset
+	lost                  int64
+}
+
+// mayHideAnUpdate reports whether a row before end may have been superseded by a later event that the table no longer has.
+// Compaction takes a tombstone after its key's rows, and an erasure finds only those rows that compaction has left.
+func (e *extent) mayHideAnUpdate(end record.Offset) bool {
+	return e.compactedTo > end || e.compactedTo > 0 && e.erasedTo > end
 }
 
 // extents returns those of the partitions that the table has ever had events of.
@@ -43,6 +51,9 @@ func (v *view) extents(ctx context.Context) (map[int32]*extent, error) {
 				if run.Holes.Of(hole.Compacted) > 0 {
 					e.compactedTo = run.End
 				}
+				if run.Holes.Of(hole.Erased) > 0 {
+					e.erasedTo = run.End
+				}
 			}
 		}
 	}
@@ -66,9 +77,8 @@ func (v *view) followTable(ctx context.Context, next *index.Latest) error {
 		if e.lost > 0 {
 			lost[id] = e.lost
 		}
-		// Compaction may have taken a tombstone that was never read.
 		end := v.keys.end(id)
-		outdated = outdated || end > e.first && (e.lost > next.Lost[id] || e.compactedTo > end)
+		outdated = outdated || end > e.first && (e.lost > next.Lost[id] || e.mayHideAnUpdate(end))
 	}
 	next.Lost = lost
 	if outdated {
