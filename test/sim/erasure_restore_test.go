@@ -188,3 +188,39 @@ func TestNoErasedEventIsSalvagedAndAReceiptWaitsForASalvageTopic(t *testing.T) {
 		c.await(r, erasure.Gone)
 	})
 }
+
+// transact writes events as write does, in one transaction.
+func (c *clerk) transact(events string, end kgo.TransactionEndTry) {
+	ctx, producer := c.t.Context(), c.newClient(kgo.TransactionalID("clerk"))
+	defer producer.Close()
+	must(0, producer.BeginTransaction())
+	for event := range strings.FieldsSeq(events) {
+		key, value, _ := strings.Cut(event, "=")
+		must(producer.ProduceSync(ctx, &kgo.Record{Topic: ledgerTopic, Key: []byte(key), Value: []byte(value)}).First())
+	}
+	must(0, producer.EndTransaction(ctx, end))
+}
+
+// The table is written again from segments, for which the restore has to know which transactions were committed.
+func TestARestoreFromABackupThatIsOlderThanAnErasureKeepsOnlyCommittedTransactions(t *testing.T) {
+	for name, losesNotes := range map[string]bool{"with their notes": false, "without": true} {
+		t.Run(name, func(t *testing.T) {
+			withClerk(t, time.Minute, uncompacted, func(c *clerk) {
+				c.transact("a=1", kgo.TryCommit)
+				old := c.backUp()
+				c.transact("b=1", kgo.TryCommit)
+				c.transact("c=aborted", kgo.TryAbort)
+				c.write("P=1 d=1")
+				c.await(c.order(), erasure.Hidden)
+				c.expect("0:a=1 1:b=1 4:d=1")
+				if losesNotes {
+					for _, note := range c.store.Objects("offsets/") {
+						must(0, c.store.Delete(c.t.Context(), note.Name))
+					}
+				}
+				c.restoreFrom(old)
+				c.expect("0:a=1 1:b=1 4:d=1")
+			})
+		})
+	}
+}
