@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/tarnhq/tarn/internal/cli/erase"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -56,5 +58,39 @@ func TestLatestShowsTheRowBeforeOneThatIsErasedAndOutlastsARestore(t *testing.T)
 		c.restartAll(c.compactors())
 		time.Sleep(rejoinTime)
 		c.expectLatest("a=1 b=1")
+	})
+}
+
+// An extract has holes for the superseded rows, which the table keeps. The lost file has one of its own, for an aborted event.
+func TestARepairTakesNoHoleOfAnExtractForTheTables(t *testing.T) {
+	withClerk(t, 24*time.Hour, withLatest, func(c *clerk) {
+		c.transact("a=aborted", kgo.TryAbort)
+		for i := range 20 {
+			c.write(fmt.Sprintf("b=%d b=%d c=1", i, i))
+			time.Sleep(20 * time.Second)
+		}
+		c.skip(2 * time.Hour)
+		time.Sleep(10 * time.Minute)
+		if files := c.objects(); len(files) != 1 {
+			c.t.Fatalf("the table is not merged: %v", files)
+		}
+		// Its inputs are left, and the extracts that were made from those.
+		c.repairAfterLosing(c.objects()...)
+	})
+}
+
+// An extract has a hole for each tombstone too, which compaction keeps for delete.retention.ms.
+func TestARestoreTakesNoHoleOfAnExtractForACompactions(t *testing.T) {
+	const day = "86400000"
+	settings := topic.Config{topic.CleanupPolicy: "compact", topic.TableLatest: "true", "min.compaction.lag.ms": day, "max.compaction.lag.ms": day}
+	withClerk(t, time.Hour, settings, func(c *clerk) {
+		c.write("a=1")
+		old := c.backUp()
+		c.write("b=1 a c=1 c=2")
+		time.Sleep(10 * time.Minute)
+		c.restoreFrom(old)
+		c.expect("0:a=1 1:b=1 2:a 3:c=1 4:c=2")
+		c.repairAfterLosing(c.objects()...)
+		c.expect("0:a=1 1:b=1 2:a 3:c=1 4:c=2")
 	})
 }
