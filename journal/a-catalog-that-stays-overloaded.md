@@ -65,7 +65,7 @@ These are the p99 of acknowledgements in ms, before that spell and from 15 s aft
 | The same, up to 400 ms | 1,222, 849 | 1,044, 1,076 |
 | **For five bands, up to 400 ms** | 1,058, 848 | 977, 911 |
 
-That is around the promised second and not safely under it, so the simulation is no test on main. It is on the branch `tenfold-strained-sim`.
+That is around the promised second and not safely under it, so the simulation is no test on main. It is commit `e2c0e3b7`, on the branch `tenfold-strained-sim`.
 
 ## Wrong guesses
 
@@ -78,4 +78,4 @@ That is around the promised second and not safely under it, so the simulation is
 
 - No run at full size has had these changes. The collapse itself was reproduced nowhere, and each cause is tested alone.
 - Compactors still deal bands again after two seconds of uneven loads, however busy the catalog is.
-- An entry is still a key. A catalog that takes fewer than bands times zones times 2.5 keys a second stays behind.
+- An entry is still a key. A catalog that takes fewer than bands times zones times 2.5 keys a second stays behind. With 150 bands that simulation has a p99 of 2.9 s over 20 s, and 3.4 s over the next 20.
