@@ -1,6 +1,6 @@
 # A reading of changed tests, promises and upgrades
 
-**A language model made these verdicts.** It wrote none of the changes. It read the changes to existing tests from `726abeee` to `eb4fedb3`, and three older ones. Only what has a count was run, on four busy cores.
+**A language model made these verdicts.** It wrote none of the changes. It read the changes to existing tests from `726abeee` to `62a62b38`, and three older ones. Only what has a count was run, on four busy cores.
 
 ## Weaker
 
@@ -25,6 +25,7 @@
 | `judge.py` | It wants another value for an enum's branch that is read as a string's, and skips nothing new |
 | `TestAnAvroFieldThatMatchesTwoOfAWritersGetsNoName` | Follows the product, which withholds a name where it chose. Promise 123 allows that, and the changelog has the step |
 | `http_routes_test.go` | 401 is accepted only for the one route that takes a pass. `TestAPassOpensOnlyItsTopicsRowsForAnHour` checks that one |
+| `TestManyQuietPartitionsKeepFewSeats` | Waits two more minutes, as the product now does. A new test holds that nothing moves meanwhile |
 | A cold cluster on a slow store | Stricter: 13 cells, where 26 were allowed |
 | Planted bugs, `frames-2.golden`, idle connections, Prometheus, `strain_test.go`, sleeps for lingering twins | Adapted |
 
@@ -45,10 +46,10 @@ Each commit's removed lines were matched against those that the commits before i
 | 9, 17 | A recent segment that is lost with its sequencer holds producers | Not in the known issue, which has it now |
 | 108 | A move "reorders nothing" became "keeps the order of promises 18 and 19" | Yes |
 | 109 | It gained a time, but needs a spare, a swap in the budget and no backlog. A writer can misreport | Yes |
-| 44, 114, 123 | New known issues: a takeover that waits for a hung segment, and names withheld after JSON | Yes |
+| 21, 44, 109, 114, 123 | New known issues: very many busy bands, a client that asks a silent broker, a mildly capped link, a takeover that waits for a hung segment, and names withheld after JSON | Yes |
 
 ## Upgrading from level 5
 
 New brokers and compactors serve only at level 6, so only catalog members run beside old ones. Their reports gain two fields, and a member whose donor does not know the new path takes a copy.
-The upgrade from `1a001b9` under load, which restarts the members in turn, passed once. So did the test of old nodes that wake after it.
+The upgrade from `1a001b9` under load, which restarts the members in turn, passed once at `eb4fedb3`. So did the test of old nodes that wake after it.
 Every flag, metric, alert and variable of Tarn's that the docs of `1a001b96` name is still documented, or in the changelog. That compares names, and no behaviour.
