@@ -47,6 +47,8 @@ var avroTimeUnits = []string{"time-millis", "time-micros"}
 const (
 	debeziumTimes        = "io.debezium.time."
 	variableScaleDecimal = "io.debezium.data.VariableScaleDecimal"
+	zonedTimestamp       = "io.debezium.time.ZonedTimestamp"
+	connectTime          = "org.apache.kafka.connect.data.Time"
 	connectDecimal       = "org.apache.kafka.connect.data.Decimal"
 
 	// unknownPrecision is what Connect's converter writes for a decimal whose source gives none.

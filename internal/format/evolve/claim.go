@@ -402,7 +402,8 @@ func (r *relater) addColumn(g *group, of *sort) int {
 	added.Name = wanted
 	// A layout that was lost may have made the same column. Its rows must go on filling that one.
 	i := slices.IndexFunc(*siblings, func(s column.Column) bool {
-		return s.Name == wanted && sameType(s, added) && isOrphan(r.layout, s.ID)
+		isNumbered := strings.TrimRight(s.Name, "0123456789") == wanted+"_"
+		return (s.Name == wanted || isNumbered) && sameType(s, added) && isOrphan(r.layout, s.ID)
 	})
 	if i >= 0 {
 		added = (*siblings)[i]

@@ -63,7 +63,7 @@ func bindMembers(l *shred.Layout) {
 			p.Root.Each(func(f *shred.Field) { delete(unfilled, f.Column) })
 		}
 	}
-	if len(unfilled) == 0 || l.Inferred != nil {
+	if len(unfilled) == 0 || l.Inferred != nil || l.LostCarried() || l.HasCarried() {
 		return
 	}
 	root := &shred.Field{Kind: column.Struct}

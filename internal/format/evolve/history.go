@@ -108,7 +108,7 @@ func (h *history) note(parent *shred.Field) {
 // ownNuance looks through an optional for the unit, but its one branch has no column of its own.
 func ownNuance(f *shred.Field) shred.Nuance {
 	n := f.Nuance
-	n.Unit = f.Value().Unit
+	n.Unit = cmp.Or(f.Value().Unit, f.StoredUnit)
 	return n
 }
 

@@ -426,8 +426,8 @@ func (r *relater) languageOf(plan int) shred.Type {
 // typeNames returns what a whole value, or a record of its union, has in common with its other versions.
 func (r *relater) typeNames(root occurrence) []string {
 	switch {
-	case r.languageOf(root.plan) == shred.JSON:
-		return []string{"JSON"}
+	case r.languageOf(root.plan) == shred.JSON, r.languageOf(root.plan) == shred.Connect:
+		return []string{string(r.languageOf(root.plan))}
 	case root.message != "":
 		return []string{"message " + root.message}
 	case root.branch != 0:
@@ -590,7 +590,7 @@ func (o occurrence) unit() string {
 	case f.Wire == shred.WireUnion:
 		return "choice"
 	case o.parsed == nil:
-		return ""
+		return f.StoredUnit
 	}
 	return o.parsed.Value().Unit
 }

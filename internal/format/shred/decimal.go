@@ -52,6 +52,11 @@ func addConvertedDecimal(to *column.Vector, rep uint8, from *column.Vector, valu
 			return false
 		}
 	}
+	return addUnscaled(to, rep, n)
+}
+
+// addUnscaled adds an integer, or the digits of a decimal, if they fit. It consumes n.
+func addUnscaled(to *column.Vector, rep uint8, n *big.Int) (fits bool) {
 	switch to.Leaf.Kind {
 	case column.Decimal:
 		fits = n.CmpAbs(bigPowersOfTen[to.Leaf.Precision]) < 0

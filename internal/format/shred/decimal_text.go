@@ -19,10 +19,15 @@ const (
 	maxDecimalTextScale = 1 << 14
 )
 
+// isSpellable reports whether a decimal is within those bounds.
+func isSpellable(unscaled []byte, scale int64) bool {
+	return len(unscaled) < maxDecimalTextBytes && -maxDecimalTextScale <= scale && scale <= maxDecimalTextScale
+}
+
 // addDecimalText adds the decimal whose unscaled value is at in[start:end], in two's complement.
 func (s *Shredder) addDecimalText(f *field, rep uint8, start, end int, scale int64) {
 	unscaled := s.in[start:end]
-	if len(unscaled) >= maxDecimalTextBytes || scale < -maxDecimalTextScale || scale > maxDecimalTextScale {
+	if !isSpellable(unscaled, scale) {
 		s.reject(f, rep, "too many digits")
 		return
 	}

@@ -23,8 +23,13 @@ func (s *Shredder) noteMismatch(f *field, value []byte) {
 	if f.Wire == WireUnion {
 		reason = "its union has no branch for this value"
 	}
+	if f.isCarried && f.Kind == column.String && f.Wire != WireNatural {
+		reason = "not a " + f.StoredUnit
+	}
 	s.noteLack(f.path, reason)
-	s.noteOutgrown(f, value)
+	if !f.isCarried { // its schema allows nothing else
+		s.noteOutgrown(f, value)
+	}
 }
 
 func (s *Shredder) isUnnamed(f *field) bool {

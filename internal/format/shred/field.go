@@ -20,6 +20,8 @@ type field struct {
 	repeated bool // a list or a map
 	split    bool // a Protobuf message that came in several parts
 
+	isCarried bool // it is a primitive of a schema that values carry
+
 	roundedBy []*fill // see watchSource
 
 	// For JSON.

@@ -10,7 +10,8 @@ var jsonExpectations = map[column.Kind]string{
 	column.Struct: "not an object", column.Map: "not an object", column.List: "not an array",
 	column.String: "not a string", column.Long: "not a 64-bit integer", column.Double: "not a number that fits a double",
 	column.Boolean: "not a boolean", column.Date: "not a date", column.TimestampTZ: "not a date and time",
-	column.Timestamp: "not a date and time",
+	column.Timestamp: "not a date and time", column.Int: "not an integer of its size", column.Float: "not a number that fits a float",
+	column.Decimal: "not a decimal of its precision and scale", column.Binary: "not base64",
 }
 
 func (s *Shredder) jsonRoot(root *field) {
@@ -32,6 +33,9 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 	c := s.peek()
 	start := s.at
 	switch {
+	case c == 'n' && f.Default != nil && !f.Nullable:
+		s.skipValue(0)
+		s.addCarriedDefault(f, rep)
 	case c == 'n':
 		s.skipValue(0)
 		if f.addNull(rep); !f.Nullable && !s.isLenient() {
@@ -39,6 +43,8 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 		} else if f.node.Parent != nil {
 			s.emitJSON(opNull, f, start, s.at)
 		}
+	case f.isCarried:
+		s.carriedValue(f, c, rep)
 	case f.Wire == WireText:
 		if s.skipValue(0); s.broken {
 			f.addNull(rep)

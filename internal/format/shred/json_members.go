@@ -39,7 +39,7 @@ func newRoll(members []*field) roll {
 	r := make(roll, len(members))
 	for i, member := range members {
 		member.line = i
-		if member.vector != nil && member.echoes == nil && !member.Required && !member.node.Required {
+		if member.vector != nil && member.echoes == nil && !member.Required && !member.node.Required && member.Default == nil {
 			r[i].vector = member.vector
 			r[i].nullDef = member.node.Def - 1
 		}
@@ -120,6 +120,10 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 }
 
 func (s *Shredder) addAbsentMember(member *field, rep uint8) {
+	if member.Default != nil {
+		s.addCarriedDefault(member, rep)
+		return
+	}
 	member.addNull(rep)
 	if member.Required && !s.isLenient() {
 		s.misfit(member, "missing")

@@ -137,6 +137,9 @@ type Plan struct {
 	Message  []int  `json:"message,omitempty"` // the index that Protobuf values begin with
 	Root     *Field `json:"root"`
 
+	// Digest takes the place of SchemaID for a schema that values carry: see DigestOf.
+	Digest []byte `json:"digest,omitempty"`
+
 	// These need Layout.Extra.
 	Name    string    `json:"name,omitempty"`    // a Protobuf message's full name
 	GUID    uuid.UUID `json:"guid,omitzero"`     // set once an event has named the schema by it
@@ -153,7 +156,7 @@ type Field struct {
 
 	Required bool  `json:"required,omitempty"`  // JSON: a value without it does not fit
 	Nullable bool  `json:"nullable,omitempty"`  // JSON: a value with null for it fits
-	Size     int   `json:"size,omitempty"`      // Avro: of a fixed
+	Size     int   `json:"size,omitempty"`      // of Avro's fixed, or of a WireSigned
 	Enum     int   `json:"enum,omitempty"`      // an index into Enums
 	Number   int32 `json:"number,omitempty"`    // Protobuf
 	Oneof    int   `json:"oneof,omitempty"`     // Protobuf: which one it is in, from 1
@@ -167,7 +170,10 @@ type Field struct {
 	// Adopted says that a JSON Schema lacks this inferred field.
 	Adopted bool `json:"adopted,omitempty"`
 	// Default is what an Implicit field has in place of zero, as it would be on the wire after its tag.
+	// For Connect it is the JSON that stands for a missing value.
 	Default []byte `json:"default,omitempty"`
+	// StoredUnit is the Unit of a field whose schema cannot be parsed again, since only values have it.
+	StoredUnit string `json:"unit,omitempty"`
 
 	// Spare is the type of a field that has no column. In such a type, Record counts
 	// from 1 among the plan's Records, and Symbols names an enum's numbers.
@@ -238,4 +244,5 @@ const (
 	WireValue          // likewise, google.protobuf.Value
 	WireList           // likewise, google.protobuf.ListValue
 	WireCount          // JSON: a date in days, or a timestamp in microseconds
+	WireSigned         // Connect: an integer of Size bytes
 )

@@ -39,7 +39,7 @@ const (
 )
 
 // CanInfer reports whether Infer may still add to l. Once a table has a schema, only schemas add columns.
-func (l Layout) CanInfer() bool { return l.Extra && !l.Whole && len(l.Plans) == 0 }
+func (l Layout) CanInfer() bool { return l.Extra && !l.Whole && len(l.Plans) == 0 && !l.LostCarried() }
 
 // JoinPath adds a name, in one case, to a dotted path.
 func JoinPath(path, name string) string {

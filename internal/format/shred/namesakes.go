@@ -23,7 +23,8 @@ func (s *Shredder) namesakeIn(f *field, name []byte, instance uint64) *field {
 	if reason := f.foreign[folded]; reason != "" {
 		s.noteLack(dotted(f.path, string(name)), reason)
 	}
-	if id := f.unbound[folded]; id != 0 && !s.unbound[id] {
+	// The schema that an envelope carries decides what its names are.
+	if id := f.unbound[folded]; id != 0 && !s.unbound[id] && !s.isEnvelope() {
 		s.sighted.addUnbound(id)
 	}
 	return nil

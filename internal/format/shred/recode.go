@@ -1,8 +1,12 @@
 package shred
 
 import (
+	"encoding/base64"
 	"encoding/binary"
+	"math"
 	"strconv"
+
+	"github.com/tarnhq/tarn/internal/format/column"
 )
 
 // Some columns show a value in another form than its event has: a decimal's bytes as digits, say.
@@ -20,6 +24,14 @@ const (
 	recodeList                         // likewise, as a ListValue
 	recodeMillisInJSON                 // a timestamp, as the digits of its milliseconds
 	recodeNanosInJSON                  // likewise, of its nanoseconds
+
+	// Kafka Connect's JSON has these. Base64 comes with its quotes.
+	recodeClockInJSON     // as recodeClock, but in digits
+	recodeBase64          // bytes
+	recodeDecimalInBase64 // a decimal, as its shortest two's complement
+	recodeDigitsInBase64  // likewise, a decimal's text
+	recodeDecimalInJSON   // a decimal, as a number. Parameter: its scale
+	recodeFloatInJSON     // the shortest digits that have a point. Parameter: 32 or 64 bits
 
 	recodingBits = 4
 )
@@ -44,8 +56,57 @@ func appendRecoded(dst []byte, arg uint32, n int64, b []byte) ([]byte, bool) {
 		return strconv.AppendInt(dst, n/1000, 10), true
 	case recodeNanosInJSON:
 		return strconv.AppendInt(dst, n*1000, 10), true
+	case recodeClockInJSON:
+		count, ok := parseClock(b, parameter)
+		return strconv.AppendInt(dst, count, 10), ok
+	case recodeBase64:
+		return appendBase64(dst, b), true
+	case recodeDecimalInBase64:
+		return appendBase64(dst, twosComplement(n, b)), true
+	case recodeDigitsInBase64:
+		unscaled, ok := appendUnscaled(nil, b, 0)
+		return appendBase64(dst, unscaled), ok
+	case recodeDecimalInJSON:
+		return appendDecimalText(dst, signedInteger(twosComplement(n, b)), parameter%maxDecimalBytes), true
+	case recodeFloatInJSON:
+		return appendPointed(dst, math.Float64frombits(uint64(n)), parameter)
 	}
 	return dst, false
+}
+
+func appendBase64(dst, b []byte) []byte {
+	dst = base64.StdEncoding.AppendEncode(append(dst, '"'), b)
+	return append(dst, '"')
+}
+
+// twosComplement returns the fewest bytes of n, or of the wide decimal b if there is one.
+func twosComplement(n int64, b []byte) []byte {
+	if len(b) == 0 {
+		b = binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(n))
+	}
+	return column.TrimSign(b)
+}
+
+// appendPointed appends a number as Java does when it needs no exponent.
+func appendPointed(dst []byte, f float64, bits int) (_ []byte, ok bool) {
+	if bits != 32 && bits != 64 {
+		return dst, false
+	}
+	dst = strconv.AppendFloat(dst, f, 'f', -1, bits)
+	if f == math.Trunc(f) {
+		dst = append(dst, ".0"...)
+	}
+	return dst, true
+}
+
+// emitRecodedJSON is emitRecoded with the prefixes of JSON.
+func (s *Shredder) emitRecodedJSON(arg uint32, f *field, start, end int) {
+	if !s.renders(opRecoded, arg, f, start, end) {
+		s.emitJSON(opSkip, f, start, start)
+		return
+	}
+	s.emitJSON(opRecoded, f, start, end)
+	s.argument(arg)
 }
 
 // emitRecoded accounts for f's newest value, which was read from in[start:end].

@@ -10,6 +10,9 @@ const (
 	Avro     Type = "AVRO"
 	JSON     Type = "JSON"
 	Protobuf Type = "PROTOBUF"
+
+	// Connect is the language of the schemas that values carry, which no registry has: see carried.go.
+	Connect Type = "CONNECT"
 )
 
 // A Schema is one version of a topic's subject.

@@ -80,7 +80,8 @@ func EachSchemaName(key, value []byte, headers iter.Seq2[[]byte, []byte], visit 
 // A Sighted schema is one that events name, and that their table's layout lacks, or lacks a message of.
 type Sighted struct {
 	Name    SchemaName
-	ByKey   bool // a key named it, so it has no samples
+	ByKey   bool   // a key named it, so it has no samples
+	Carried []byte // the text of one that values carry, which has no Name or samples
 	samples []sample
 }
 
@@ -128,7 +129,9 @@ func messageOf(value, header []byte) []int {
 }
 
 // Schemas returns what v has sighted.
-func (v *Survey) Schemas() []*Sighted { return slices.Concat(v.schemas, v.keySchemas) }
+func (v *Survey) Schemas() []*Sighted {
+	return slices.Concat(v.schemas, v.keySchemas, v.carriedSchemas())
+}
 
 // KnowsMoreSchemas reports whether l has a plan or a GUID that old lacks. One Survey, and one growth, take only
 // so many schemas. So events that have brought a table some may name further ones, and need another Survey.

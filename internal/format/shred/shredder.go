@@ -43,8 +43,9 @@ type Shredder struct {
 	plain   *field   // the JSON Schema for values that are not framed
 	// plainObject takes the place of plain for objects. It may be nil.
 	plainObject *field
-	anyObject   *field // see compileObject
-	inferred    *field // for JSON objects, if plain is nil
+	anyObject   *field   // see compileObject
+	inferred    *field   // for JSON objects, if plain is nil
+	carrier     *carrier // nil if the layout takes no schemas from values
 	members     *JSONMembers
 	echoes      map[int]*field // by column
 	borrower    *borrower      // nil if rows do not borrow: see borrow.go
@@ -103,6 +104,7 @@ type Shredder struct {
 	spacing                prefix // what to add to a name's prefix, going by the last that was not guessed
 
 	scratch, rendered []byte
+	decoded           []byte // from base64
 	index, counts     []int
 	levels            []levels
 }
@@ -147,7 +149,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 			return nil, err
 		}
 	}
-	s.hasColumns = slices.ContainsFunc(layout.Typed, func(c column.Column) bool { return c.Name != KeyColumn })
+	s.hasColumns = layout.hasValueColumns()
 	s.isWhole = layout.Whole
 	if layout.Whole {
 		return s, nil
@@ -184,8 +186,17 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		roots = append(roots, root)
 	}
 	completions := s.compileFills(layout, roots)
+	if layout.TakesCarried() {
+		s.carrier = &carrier{plans: map[string]*plan{}}
+	}
 	for i, p := range layout.Plans {
 		compiled := plan{Plan: p, root: roots[i], completion: completions[i]}
+		if p.Type == Connect {
+			compiled.root.markCarried()
+			compiled.root.noteForeign("the value's own schema has no such field, or too many", func(*column.Node) bool { return true })
+			s.carrier.plans[string(p.Digest)] = &compiled
+			continue
+		}
 		if compiled.object, err = s.compileObject(p); err != nil {
 			return nil, fmt.Errorf("schema %d: %w", p.SchemaID, err)
 		}
@@ -310,6 +321,9 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	if s.survey != nil {
 		s.surveyLeftovers()
 	}
+	if s.carrier != nil {
+		s.carrier.schema, s.carrier.isEnvelope = carriedSchema{}, false
+	}
 	s.in, s.named = nil, naming{}
 	s.extra.reset()
 	return row, named
@@ -358,7 +372,7 @@ func (s *Shredder) fillColumns() Row {
 		s.unfit = append(s.unfit, s.lack...)
 	}
 	row := Row{Lacks: lacks, Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
-	row.Unplanned = !planned && s.named.found && !s.namesForeign()
+	row.Unplanned = !planned && (s.named.found && !s.namesForeign() || s.isEnvelope())
 	if len(s.unfit) > 0 {
 		row.Unfit = s.unfit
 		row.Entries += len(s.unfit) / 8 // its path may be far longer than the value
@@ -411,6 +425,8 @@ func (s *Shredder) walk() bool {
 	}
 	s.skipByteOrderMark()
 	switch {
+	case s.carrier != nil && s.peek() == '{' && s.followCarried():
+		return true
 	case s.inferred != nil && s.peek() == '{':
 		s.allow(inferredEntriesPerByte)
 		s.undeclared = true
@@ -444,6 +460,8 @@ func (s *Shredder) explainUntyped() {
 	case len(s.plans) == 0 && !s.hasColumns: // any bytes may begin as a frame does
 	case s.named.found:
 		s.unfit = fmt.Appendf(s.unfit, "unknown schema id %v", s.named.name)
+	case s.carrier != nil && s.hasColumns:
+		s.misfit(nil, s.carrier.whyNotCarried())
 	case len(s.plans) > 0 && s.extra.column == nil:
 		s.misfit(nil, "the value does not begin with a schema id")
 	case len(s.plans) > 0:

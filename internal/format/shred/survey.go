@@ -50,7 +50,10 @@ type Survey struct {
 	schemas     []*Sighted
 	byName      map[SchemaName]*Sighted // of schemas
 	keySchemas  []*Sighted              // apart, since a key that is a number looks like a frame, and would crowd out the others
+	carried     []*Sighted              // see carried.go
 	sampleBytes int
+	// envelopeLead counts the objects that carry a schema, less the others of a table that has no columns.
+	envelopeLead int
 
 	outgrown map[int]bool // by the id of a column: see outgrow.go
 	unbound  []int        // see namesakes.go
@@ -63,7 +66,7 @@ type Survey struct {
 
 // Empty reports whether no member was left over, no schema sighted, and no column outgrown.
 func (v *Survey) Empty() bool {
-	return len(v.Root.Members) == 0 && len(v.schemas)+len(v.keySchemas) == 0 && !v.HasOutgrown()
+	return len(v.Root.Members) == 0 && len(v.schemas)+len(v.keySchemas)+len(v.carried) == 0 && !v.HasOutgrown()
 }
 
 // A Sighting sums up the values that were seen at one path.

@@ -68,6 +68,7 @@ func (x *namedTable) grow(events []Event) {
 		if survey.HasOutgrown() {
 			x.layout = related(x.layout.Outgrow(survey), x.versions...)
 		}
+		x.layout = withCarried(x.layout, survey)
 		x.layout = infer.Infer(x.layout, survey)
 		again = x.layout.Version != version
 	}

@@ -47,9 +47,10 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	}
 	s := r.Current()
 	foreignKeys := s.foreignKeys(old, sighted)
-	sighted = slices.DeleteFunc(slices.Clone(sighted), func(seen *shred.Sighted) bool { return seen.ByKey })
+	carried := slices.DeleteFunc(slices.Clone(sighted), func(seen *shred.Sighted) bool { return seen.Carried == nil })
+	sighted = slices.DeleteFunc(slices.Clone(sighted), func(seen *shred.Sighted) bool { return seen.ByKey || seen.Carried != nil })
 	old = evolve.WithoutSchemas(old, r.plannedForOthers(s, topicName, old))
-	layout, err := r.evolveValues(s, topicName, owner, old, sighted)
+	layout, err := r.evolveValues(s, topicName, owner, old, sighted, carried)
 	if err != nil || !layout.Extra {
 		return layout, err
 	}
@@ -113,7 +114,7 @@ func keyBytes(l shred.Layout) int {
 }
 
 // evolveValues is Evolve for the columns of values.
-func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old shred.Layout, sighted []*shred.Sighted) (shred.Layout, error) {
+func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old shred.Layout, sighted, carried []*shred.Sighted) (shred.Layout, error) {
 	refuse := func(s shred.Schema, err error) {
 		r.refused.Add(refusal{owner, s.ID, old.Extra}, struct{}{})
 		r.cfg.Logger.Error("a schema cannot become columns; values that use it are kept whole", "topic", topicName, "schema", s.ID, "error", err)
@@ -164,6 +165,7 @@ func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old sh
 	}
 	schemas = append(schemas, s.otherPlanned(old, schemas)...)
 	layout, err := grow(old, schemas, refuse)
+	layout = withCarried(layout, carried)
 	layout = layout.WithNewest(s.newest(topicName + valueSuffix))
 	if err != nil || !layout.Unrelated() {
 		return layout, err
@@ -179,6 +181,21 @@ func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old sh
 		return evolve.WithoutNewFills(related, old), nil
 	}
 	return related, nil
+}
+
+// withCarried returns l with the schemas that values carry, as far as they are valid and it has room. Rows of the others say so.
+func withCarried(l shred.Layout, carried []*shred.Sighted) shred.Layout {
+	for _, seen := range carried {
+		grown, err := evolve.WithCarried(l, seen.Carried)
+		if err != nil || len(grown.Plans) == len(l.Plans) {
+			continue
+		}
+		if planBytes(grown) > maxLayoutBytes {
+			break
+		}
+		l = grown
+	}
+	return l
 }
 
 func fillBytes(l shred.Layout) int {
