@@ -32,8 +32,8 @@ None of these was run. Postgres's `infinity` is in `_kafka_extra`, with an error
 
 | Events | By their schema | Inferred, as before |
 |---|---|---|
-| 10,000 | 7 µs and 3.4 bytes each | 17 µs and 6.7 bytes |
-| 100,000 | 8 µs and 2.7 bytes | 12 µs and 5.8 bytes |
+| 10,000 | 10 µs and 3.4 bytes each | 22 µs and 6.7 bytes |
+| 100,000 | 10 µs and 2.7 bytes | 16 µs and 5.8 bytes |
 
 A schema that was seen lately is passed with one comparison. The events are regular, so only the ratio of the sizes means anything.
 Other topics pay a test for nil in each row, and two tests in each JSON value off the short path. `BenchmarkFold`'s medians of five, old and new at once on one core, in ns:

@@ -30,6 +30,9 @@ func (s *Shredder) carriedValue(f *field, c byte, rep uint8) {
 	var n number
 	var fits bool
 	switch {
+	case s.broken: // the value was too much work
+		f.addNull(rep)
+		return
 	case f.Wire == WireText:
 		fits = s.carriedText(f, rep)
 	case f.Wire == WireScaledDigits:
