@@ -44,3 +44,24 @@ On log buckets and their defaults, Java wrote 2.3, 3.8 and 4.1 MB/s, and Debeziu
 Default Java could have 1,300 events/s from `standard`, and has 650: its five batches are flushed five times a second. `c5cbb843` shortened only the waits on log buckets.
 
 **A wrong guess** was that its socket, which is read only just before a flush, was the cause. Reading a named producer at once (`3fde611a`) gave 637, 652 and 653 events/s, against 589, 651 and 654. That change is not on main.
+
+## Six clients on their defaults
+
+`bench/clients/run` at `8241c0e6`, once. Six clusters ran side by side, each on five cores with its client, with files in memory. Each cell is `standard` / `fast` / Kafka, which has three brokers and three replicas. kafka-go asks for acknowledgements.
+
+**This run is unfair to Kafka.** Its young JVMs used 1,795 s of CPU, where Tarn used 646 and 942, and waited 282 s for the host's, where Tarn waited 1 and 84. Its producers' rates and its p99s show that, and librdkafka's 1,197 and 4 s are unexplained.
+An earlier trial, with half a minute of warming, had 35,000 events/s from Java to one partition, and p99s of 8 to 118 ms. So no ratio is published yet, and nor is either bill.
+
+| | java | librdkafka | franz-go | sarama | kafkajs | kafka-go |
+|---|---|---|---|---|---|---|
+| Produce to 1 partition, events/s | 1,336 / 17k / 8,802 | 302k / 300k / 229k | 89k / 351k / 306k | 30k / 153k / 231k | 48k / 47k / 17k | 970 / 7,976 / 14k |
+| To 12 | 22k / 114k / 49k | 332k / 274k / 104k | 177k / 374k / 291k | 155k / 252k / 104k | 42k / 41k / 10k | 10k / 52k / 48k |
+| To 200 | 186k / 412k / 90k | 193k / 130k / 1,197 | 213k / 402k / 192k | 173k / 144k / 74k | 30k / 21k / 6,534 | 109k / 114k / 51k |
+| p99 at 1,000/s, ms | 302 / 39 / 128 | 227 / 35 / 4,042 | 306 / 39 / 74 | 340 / 58 / 177 | 2,633 / 335 / 430 | behind / behind / behind |
+| At 5,000/s | 283 / 38 / 66 | 220 / 39 / 4,062 | 355 / 36 / 86 | 261 / 45 / 65 | 2,480 / 371 / 344 | behind / behind / behind |
+| A new group's first event, ms | 2,300 / 2,407 / 3,940 | 1,491 / 1,593 / 3,188 | 1,476 / 1,295 / 3,048 | 1,683 / 1,556 / 3,296 | 1,526 / 1,434 / 3,197 | 1,726 / 1,541 / 3,099 |
+| Replay, events/s | 783k / 690k / 797k | 788k / 509k / 341k | 1,051k / 714k / 2,334k | 1,333k / 861k / 1,804k | 23k / 88k / 145k | 9 / 88 / 348 |
+| With a commit after each poll | 4,054 / 34k / 155k | 4,384 / 40k / 129k | 406k / 1,246k / 1,994k | 17k / 52k / 168k | 22k / 88k / 140k | 4,391 / 40k / 199k |
+| After each event | 9 / 77 / 461 | 9 / 86 / 593 | 10 / 82 / 376 | 35 / 134 / 494 | 9 / 75 / 513 | 9 / 81 / 909 |
+
+The worst gaps on `standard` are still a commit for each event, and one partition from Java or kafka-go. Log buckets narrow each eight to twelve times, but for Sarama's commits.
