@@ -143,7 +143,7 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 	if seat.Vitals.LoadKB < lightLoadKB {
 		return Finding{}, result
 	}
-	if finding, slow := judgeLag(seat, others); slow {
+	if finding, slow := judgeLag(seat, others); slow && !seat.Vitals.CatchingUp {
 		return finding, isSlow
 	}
 	if finding, slow := judgeShrunkLink(seat, others); slow {

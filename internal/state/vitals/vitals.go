@@ -35,6 +35,8 @@ type Vitals struct {
 	Limited bool `json:"limited,omitempty"`
 	// Newcomer says that it has only just begun to work in its seat, and may be taking all that its clients had held back.
 	Newcomer bool `json:"newcomer,omitempty"`
+	// CatchingUp says that it has consumers who were already behind when they came, or after an outage.
+	CatchingUp bool `json:"catching_up,omitempty"`
 	// Noise grades its late timers and stolen CPU. 0 is quiet, and each grade is twice the one before.
 	Noise int `json:"noise,omitempty"`
 

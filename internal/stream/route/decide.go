@@ -60,10 +60,12 @@ func decide(o observation) (_ seating, moves []string) {
 	if o.fitted.replaced > 0 && !o.settled() {
 		next := o.stored.clone()
 		next.Backlog = o.backlog()
+		next.LostZones = o.fitted.lostZones(o.now)
 		return next, nil
 	}
 	d := o.fitted.clone()
 	d.Backlog = o.backlog()
+	d.LostZones = d.lostZones(o.now)
 	d.emptyBudgetAfterLongBacklog(o)
 	moves = slices.Repeat([]string{moveReplace}, d.replaced)
 	d.takeBack(o)

@@ -272,6 +272,7 @@ func (d *draft) dropLostZones() []string {
 	for _, c := range d.Cells {
 		maps.DeleteFunc(c.Seats, func(zone string, _ int32) bool { return d.byZone[zone] == nil })
 	}
+	d.LostZones.Count = 0 // no client moves for this
 	d.fillSeats()
 	return []string{moveShift}
 }

@@ -30,11 +30,12 @@ const (
 // swapSlow leaves out the slow seats' brokers, worst first, as far as the budgets allow. Spares take their seats.
 func (d *draft) swapSlow(o observation) (moves []string) {
 	found := slices.Concat(o.findings.Slow, o.findings.Sick)
-	if d.Backlog.lasts() {
+	behind := d.Backlog.lasts() || d.awaitsZonesClients(o.now)
+	if behind {
 		// Outages that keep coming are one long backlog, and must not keep a sick seat for ever.
 		found = o.findings.Sick[:min(1, len(o.findings.Sick))]
 	}
-	if len(found) == 0 || d.Backlog.lasts() && d.swappedWithin(swapPeriod, o.now) {
+	if len(found) == 0 || behind && d.swappedWithin(swapPeriod, o.now) {
 		return nil
 	}
 	seated := d.seated()

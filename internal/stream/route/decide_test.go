@@ -544,6 +544,57 @@ func TestALostZoneNeedsNoMoveAndGetsItsSeatsBack(t *testing.T) {
 	}
 }
 
+func TestTheBurstOfALostZonesClientsMovesNothing(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	f := newWarmFleet(t, "b", "a", "c")
+	everybody := f.running
+	// Some of the zone's clients time out, and send what they have held back. Too few seats get that for a backlog.
+	burst := func(when, seatsIn string) {
+		t.Helper()
+		for id, share := range f.shares {
+			if f.table.cells.cellOf(lane.ID(id)) < 4 {
+				f.waiting[zoneLane{"a", lane.ID(id)}] += share * fleetPeak / 3 * 20
+			}
+		}
+		f.wantStill(when, fleetPeak, 15*time.Second)
+		f.slow = func(b Broker) bool {
+			cell, seated := f.table.seated[b.ID]
+			return seated && cell < 4 && b.Zone == seatsIn
+		}
+		f.wantStill(when+", while its seats are slow", fleetPeak, 5*time.Second)
+		f.slow = nobody
+		f.wantStill(when+", afterwards", fleetPeak, 15*time.Second)
+	}
+
+	f.setRunning(f.without(func(b Broker) bool { return b.Zone == "a" }))
+	f.wantStill("without a zone", fleetPeak, 30*time.Second)
+	burst("in the first burst", "b")
+	f.setRunning(everybody)
+	f.run(fleetPeak, 20*time.Second)
+	f.deciders = nil // the hold does not depend on who decides
+	f.run(fleetPeak, 10*time.Second)
+	burst("after the zone's return", "a")
+	f.wantStill("at last", fleetPeak, 30*time.Second)
+	f.wantShape("at last", 13, 13, 1.2*SeatEvents)
+
+	slow := f.seat(3, "a")
+	f.slow = func(b Broker) bool { return b == slow }
+	if f.run(fleetPeak, 4*time.Second); f.table.Writes(slow.ID) {
+		t.Error("a slow broker keeps its seat after the hold")
+	}
+}
+
+func TestSeatsThatStayOverloadedWithoutAZoneGetHelp(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	f := newWarmFleet(t, "b", "a", "c")
+	f.setRunning(f.without(func(b Broker) bool { return b.Zone == "a" }))
+	if f.run(1.5*fleetPeak, longestCatchUp+15*time.Second); f.moves[moveSplit] == 0 {
+		t.Errorf("the moves were %v", f.moves)
+	}
+}
+
 func TestARollingRestartMovesEachSeatAboutOnce(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -145,6 +145,12 @@ func (h *history) sample(d *draft, reports []receivedReport, now time.Time) {
 	switch {
 	case wasAway || fell || released || starved > events/2:
 		h.collapse(now)
+	case d.awaitsZonesClients(now):
+		// Counted from the change, so that seats which stay overloaded get help after longestCatchUp.
+		if changed := time.UnixMilli(int64(d.lostZones(now).Changed)); changed.After(h.collapsed) {
+			h.collapsed = changed
+		}
+		h.catchingUp = now
 	case h.stalled(now) && (backlog || overloaded):
 		h.catchingUp = now
 	}

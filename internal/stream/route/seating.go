@@ -28,6 +28,8 @@ type seating struct {
 	Surplus int     `json:"Surplus,omitempty"`
 	Backlog backlog `json:"Backlog,omitzero"`
 
+	LostZones lostZones `json:"LostZones,omitzero"`
+
 	// Quiet has the spares that are fit for a seat, best first, and Noisy the others.
 	Quiet []int32 `json:"Quiet,omitempty"`
 	Noisy []int32 `json:"Noisy,omitempty"`
