@@ -28,6 +28,12 @@ A successor has no record, so it may be full. So a load that is too much for eve
 **Still open.** In the run of 6.0 s, uploads took only 120 to 135 ms for the first five seconds, and the other seat's peak was 179. Nothing that a broker reports tells that from a slow consumer.
 The drill's link is a proxy, so the kernel's round trips and resent packets, which a real cap would raise, show nothing in it.
 
+## A lone seat kept its own backlog alive
+
+`TestAStallingSeatLosesItsWorkUntilItRecovers` once failed on crowded cores, with a backlog that lasted for 97 s. One late seat is all the working seats, so it begins a backlog unless a witness convicts it first.
+A witness is believed for one second in six, and the backlog was seen again in between, so its calm never came. Now a lone seat that a witness convicts is swapped in a backlog too (`TestALoneSeatThatIsSlowIsSwappedInItsOwnBacklog`).
+That run's reports were not kept, so its witnesses may also have been too starved to convict.
+
 ## Why a paused broker keeps consumers for 13 to 23 s
 
 64 franz-go consumers read from two writers, and one was paused. Its partitions took events again after 2.4 s, and the other broker warned all of them.

@@ -71,7 +71,10 @@ func Judge(reports []Report) Findings {
 		case needsWitness:
 			found.NeedsWitness = true
 		}
-		if finding, sick := judgeWayToStore(seat, seats); sick {
+		if outcome == isSlow && len(seats) == 1 {
+			// The only backlog is its own, and would last between the witness's reports.
+			found.Sick = append(found.Sick, finding)
+		} else if finding, sick := judgeWayToStore(seat, seats); sick {
 			found.Sick = append(found.Sick, finding)
 		} else if finding, sick := judgeLongStalls(seat, seats); sick {
 			found.Sick = append(found.Sick, finding)

@@ -98,7 +98,8 @@ type Report struct {
 type Findings struct {
 	// Slow has the seats that should be replaced, the worst first.
 	Slow []Finding
-	// Sick has those whose way to the store has been far worse than their peers' for long, or that keep being stopped. No backlog explains that.
+	// Sick has those whose way to the store has been far worse than their peers' for long, or that keep being stopped,
+	// and a lone seat that is slow beside a witness. No backlog explains that.
 	Sick []Finding
 	// Backlog says that most seats are behind, so that a move would only add to their work.
 	Backlog bool

@@ -544,6 +544,19 @@ func TestALostZoneNeedsNoMoveAndGetsItsSeatsBack(t *testing.T) {
 	}
 }
 
+// All the working seats are then late, which is a backlog. A witness speaks too seldom to end that.
+func TestALoneSeatThatIsSlowIsSwappedInItsOwnBacklog(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "a")
+	f.shares = []float64{1}
+	f.run(1000, 20*time.Second)
+	lone := f.table.InZone("a").Lane(0)
+	f.sick = func(b Broker) bool { return b == lone }
+	if f.run(1000, 10*time.Second); f.table.Writes(lone.ID) {
+		t.Errorf("it keeps its seat; the backlog is %+v", f.view.seating.Backlog)
+	}
+}
+
 func TestTheBurstOfALostZonesClientsMovesNothing(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
