@@ -77,13 +77,14 @@ func startSystem(b *testing.B, system string) (brokers []string) {
 	return harness.Start(b, options).Info().Kafka
 }
 
-// mostEventsByDefault is kafka-go's BatchSize. The 16 KiB of Java and kafka-python hold fewer.
-const mostEventsByDefault = 100
+// mostBytesByDefault is above what any of them has in flight on its defaults: five batches of 16 KiB, or a hundred events.
+// A broker makes its own batches out of one flush, and may cut them at 128 KiB.
+const mostBytesByDefault = 100 << 10
 
-type largestBatch struct{ events atomic.Int64 }
+type largestBatch struct{ bytes atomic.Int64 }
 
 func (b *largestBatch) OnFetchBatchRead(_ kgo.BrokerMetadata, _ string, _ int32, batch kgo.FetchBatchMetrics) {
-	b.events.Store(max(b.events.Load(), int64(batch.NumRecords)))
+	b.bytes.Store(max(b.bytes.Load(), int64(batch.UncompressedBytes)))
 }
 
 func TestEachShippedFileMakesLargeRequestsAndKeepsEveryEvent(t *testing.T) {
@@ -92,7 +93,7 @@ func TestEachShippedFileMakesLargeRequestsAndKeepsEveryEvent(t *testing.T) {
 	for _, program := range bulkPrograms {
 		t.Run(program.name, func(t *testing.T) {
 			t.Parallel()
-			// Without a compactor, batches are read back as they were sent.
+			// A compactor would make batches of its own.
 			c := harness.Start(t, harness.Options{Brokers: 1})
 			c.SetStoreProfile("standard")
 			l := bulkLoad{TB: t, brokers: c.Info().Kafka, events: 10_000}
@@ -100,8 +101,10 @@ func TestEachShippedFileMakesLargeRequestsAndKeepsEveryEvent(t *testing.T) {
 			program.start(l)
 			var batches largestBatch
 			l.read(program.topic, math.MaxInt64, kgo.WithHooks(&batches))
-			if largest := batches.events.Load(); largest <= mostEventsByDefault {
-				t.Errorf("the largest batch has %d events, as on the defaults", largest)
+			largest := batches.bytes.Load()
+			t.Logf("the largest batch has %d bytes", largest)
+			if largest <= mostBytesByDefault {
+				t.Error("that is no more than on the defaults")
 			}
 		})
 	}
