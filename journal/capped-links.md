@@ -34,6 +34,12 @@ The drill's link is a proxy, so the kernel's round trips and resent packets, whi
 A witness is believed for one second in six, and the backlog was seen again in between, so its calm never came. Now a lone seat that a witness convicts is swapped in a backlog too (`TestALoneSeatThatIsSlowIsSwappedInItsOwnBacklog`).
 That run's reports were not kept, so its witnesses may also have been too starved to convict.
 
+## When every link is narrow
+
+`TestWritersOnNarrowLinksGetHelp` with 40 brokers, once, at a load of about 35: it never caught up, and we ended it after 135 s. Its 3 cells stayed 3 beside ten spares in a zone.
+The traffic swung between 7,000 and 26,000 events/s, where 15,500 was usual. Each dip under 90% in a backlog begins a stall anew, and a stall forbids splits. **That is not fixed.**
+The next thing to try is that a fall is no stall while seats are narrow beside a witness.
+
 ## Why a paused broker keeps consumers for 13 to 23 s
 
 64 franz-go consumers read from two writers, and one was paused. Its partitions took events again after 2.4 s, and the other broker warned all of them.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/vitals"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -555,6 +556,19 @@ func TestALoneSeatThatIsSlowIsSwappedInItsOwnBacklog(t *testing.T) {
 	if f.run(1000, 10*time.Second); f.table.Writes(lone.ID) {
 		t.Errorf("it keeps its seat; the backlog is %+v", f.view.seating.Backlog)
 	}
+}
+
+// The fall in traffic passes for a stall, in which nothing is split.
+func TestSeatsWhoseTrafficFallsOnFullLinksGetHelp(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	f := newWarmFleet(t, threeZones...)
+	f.link = SeatEvents / 2
+	var verdict error
+	if f.run(fleetPeak, 3*time.Minute); f.moves[moveSplit] == 0 {
+		verdict = fmt.Errorf("no cell was split, and %.0f events wait", f.behind())
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestTheBurstOfALostZonesClientsMovesNothing(t *testing.T) {
