@@ -25,9 +25,9 @@ and one that is lost just before the catalog. Each ran once or twice, on a machi
 
 The first two have one cause: a repair took every Parquet file in a table's folder for a copy of the table's rows.
 
-## Left open: a key's older row in another partition
+## Then left open: a key's older row in another partition
 
-A key has a row in partition 0 and a tombstone in partition 1, which compaction removes. A rebuild then shows the row. The table no longer has what would tell, so a fix must store something new. None of these was built.
+A key has a row in partition 0 and a tombstone in partition 1, which compaction removes. A rebuild then shows the row. The table no longer has what would tell, so a fix must store something new. The third was [built later](latest-floor.md).
 
 | Store | Why not |
 |---|---|

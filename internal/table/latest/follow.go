@@ -16,7 +16,7 @@ import (
 
 // An extent is what a table has of one partition.
 type extent struct {
-	first record.Offset
+	first, end record.Offset
 	// compactedTo and erasedTo are the ends of the last runs with such holes.
 	compactedTo, erasedTo record.Offset
 	lost                  int64
@@ -37,7 +37,7 @@ func (v *view) extents(ctx context.Context) (map[int32]*extent, error) {
 	extents := map[int32]*extent{}
 	for _, chain := range chains {
 		for i, end := range chain.Ends {
-			extents[chain.FirstPartition+int32(i)] = &extent{first: end}
+			extents[chain.FirstPartition+int32(i)] = &extent{first: end, end: end}
 		}
 		// A page has the runs of all that is under it.
 		for _, n := range chain.Nodes {

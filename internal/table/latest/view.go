@@ -26,6 +26,9 @@ var (
 	errTooLarge = errors.New("it is too large")
 )
 
+// isLasting reports whether err is one that only an operator can end.
+func isLasting(err error) bool { return errors.Is(err, errTooLarge) || errors.Is(err, errFloorLost) }
+
 // A view is a Keeper's work on one topic. Only the goroutine that runs it touches more than nudges, stop and caughtUp.
 type view struct {
 	*Keeper
@@ -42,6 +45,8 @@ type view struct {
 	pieces []*piece
 	held   int64 // its part of Keeper.heldKeys
 	audits int
+
+	awaitedSince time.Time // see awaits
 }
 
 // progress says that stored has all that the table and its proposals had at a moment.
@@ -61,6 +66,7 @@ func (v *view) forget() {
 	v.pieces = nil
 	v.heldKeys.Add(-v.held)
 	v.held = 0
+	v.awaitedSince = time.Time{}
 }
 
 // refresh brings the view up to its table as it is now.
@@ -85,13 +91,15 @@ func (v *view) refresh(ctx context.Context, audits bool) error {
 	} else if audits {
 		err = v.audit(ctx)
 	}
+	empty := index.Latest{Floor: v.stored.Floor, FloorIsDue: v.stored.FloorIsDue}
 	switch {
 	case errors.Is(err, errUnsound):
 		v.forget()
-		return errors.Join(err, v.publish(ctx, index.Latest{}, cluster.NoObjects))
-	case errors.Is(err, errTooLarge):
+		return errors.Join(err, v.publish(ctx, empty, cluster.NoObjects))
+	case isLasting(err):
+		empty.Problem = err.Error()
 		// Extracts that are not kept up must go, or they would keep rows that expire or are erased.
-		return errors.Join(err, v.publish(ctx, index.Latest{Problem: err.Error()}, cluster.NoObjects))
+		return errors.Join(err, v.publish(ctx, empty, cluster.NoObjects))
 	}
 	return err
 }
@@ -115,6 +123,12 @@ func (v *view) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var buried *burial
+	if rebuilds := len(next.Folded) == 0; rebuilds && len(unread)+len(v.pieces) > 0 {
+		if buried, err = v.planBurial(ctx); err != nil {
+			return err
+		}
+	}
 	var batch []*piece
 	for more, err := range v.batchesOf(ctx, unread, v.keys.end) {
 		// Each is published, so that a long history is not begun again. Only the last can say that nothing is missing.
@@ -125,6 +139,20 @@ func (v *view) catchUp(ctx context.Context) error {
 			return err
 		}
 		batch = more
+	}
+	if buried != nil {
+		if err := v.apply(ctx, batch, &next); err != nil {
+			return err
+		}
+		if v.awaitedSince.IsZero() {
+			v.awaitedSince = time.Now()
+		}
+		if v.awaits(buried) {
+			return nil
+		}
+		batch = nil
+		v.keys.drop(buried.takes)
+		next.FloorIsDue = true
 	}
 	// A proposal that was read may have been dropped since. Its events come again.
 	positions := v.table.Frontier().Positions()
@@ -206,6 +234,15 @@ func (v *view) apply(ctx context.Context, batch []*piece, next *index.Latest) er
 		next.Extracts = append(next.Extracts, p.extract)
 		next.Outgrown = max(next.Outgrown, p.outgrown)
 	}
+	next.FloorIsDue = next.FloorIsDue || v.keys.crossed
+	v.keys.crossed = false
+	// Until a rebuild has ended, the floor that there is knows more.
+	if next.FloorIsDue && len(next.Folded) > 0 {
+		oldest = min(oldest, v.Cluster.Generation())
+		if err := v.writeFloor(ctx, next); err != nil {
+			return err
+		}
+	}
 	if v.stored.Revision != 0 && bytes.Equal(next.Encode(), v.stored.Encode()) {
 		return nil
 	}
@@ -228,8 +265,13 @@ func (v *view) publish(ctx context.Context, next index.Latest, oldest cluster.Ge
 	return err
 }
 
-// audit reads the next extract in turn. Nothing else would notice the loss of one whose keys are idle.
+// audit reads the floor, and the next extract in turn. Nothing else would notice the loss of one whose keys are idle.
 func (v *view) audit(ctx context.Context) error {
+	if v.stored.Floor != "" && len(v.stored.Folded) > 0 {
+		if err := v.auditFloor(ctx); err != nil {
+			return err
+		}
+	}
 	if len(v.pieces) == 0 {
 		return nil
 	}
