@@ -31,6 +31,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // flippedBit moves a generation on by twelve days.
@@ -270,6 +271,7 @@ func TestEveryKindOfDamagedKeyIsNamedAndMended(t *testing.T) {
 }
 
 func TestNoKindOfDamagedKeyLosesAnything(t *testing.T) {
+	tier.Slow(t)
 	// These are what a producer needs. Beside any other, it must not wait for an operator.
 	stopWrites := []string{"cluster/identity", "cluster/addresses", "topics/"}
 	forEachKind(t, func(n *tenant, _, key string) {
