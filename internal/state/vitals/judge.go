@@ -17,8 +17,9 @@ const (
 	// A catalog that has held others up for troubledCatalogMs may have held one up for seconds.
 	troubledCatalogMs = 200
 
-	// sickStallsMs is what a process shows that is stopped for about half of the time.
-	sickStallsMs = 100
+	// sickStallsMs is what a process usually shows that is stopped for about half of the time.
+	// It may show as little as leastSickStallsMs for seconds.
+	sickStallsMs, leastSickStallsMs = 100, 75
 
 	// lightLoadKB is too little work to explain a delay.
 	lightLoadKB = 1000
@@ -237,7 +238,7 @@ func judgeWayToStore(seat Report, seats []Report) (_ Finding, sick bool) {
 // judgeLongStalls finds a seat that is stopped for much of the time while its peers run. A seat's own work does not stop it.
 func judgeLongStalls(seat Report, seats []Report) (_ Finding, sick bool) {
 	own := seat.Vitals.Delays[Stalls].LastingMs
-	if own < sickStallsMs || !seat.isPresent() || seat.Vitals.Full {
+	if own < leastSickStallsMs || !seat.isPresent() || seat.Vitals.Full {
 		return Finding{}, false
 	}
 	usual, known := usualPeak(filter(seats, func(r Report) bool { return r.ID != seat.ID && r.isPresent() }), Stalls)
