@@ -259,6 +259,7 @@ func (n *tenant) vouchForBucket() {
 }
 
 func TestEveryKindOfDamagedKeyIsNamedAndMended(t *testing.T) {
+	tier.Slow(t)
 	forEachKind(t, func(n *tenant, kind, key string) {
 		if found := n.check(); !strings.Contains(found, key) && !slices.Contains(uncheckedKinds, kind) {
 			n.t.Errorf("%s is damaged, and a check finds %q", key, found)

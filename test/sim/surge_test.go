@@ -167,6 +167,7 @@ func surge(t *testing.T, options []kgo.Opt) {
 // Consumers do not wait for the transcript, but an event may wait in its producer for the
 // acknowledgement of the one before. Without idempotence franz-go has one request in flight.
 func TestWaitingForTheTranscriptLeavesEventsWithinASecondOfTheirConsumers(t *testing.T) {
+	tier.Slow(t)
 	for name, options := range map[string][]kgo.Opt{"idempotent": nil, "not idempotent": {kgo.DisableIdempotentWrite()}} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) { surgeToAConsumer(t, options) })

@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A repair needs a catalog, so a restore must not wait for one.
@@ -48,6 +49,7 @@ func TestADamagedPageOrStartsAreLeftToARepairAfterTheRestore(t *testing.T) {
 }
 
 func TestALostHeadIsLeftToARepairAfterTheRestore(t *testing.T) {
+	tier.Slow(t)
 	for _, unfolded := range []int{0, 2} {
 		w := newWorld(t)
 		wide := w.Create("wide", 400)

@@ -22,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const firstWithBands level.Level = 4
@@ -267,6 +268,7 @@ func TestAGroupAndAStartOfLevelOneThatAreBeyondTheEndAreLowered(t *testing.T) {
 }
 
 func TestOnlyARestoreFromLevelTwoAsksForDrainsAgain(t *testing.T) {
+	tier.Slow(t)
 	for l := level.Oldest; l <= level.Newest; l++ {
 		if account := newWorld(t).restoreFromLevel(l); strings.Contains(account, "Drain them again") != (l == 2) {
 			t.Errorf("level %d:\n%s", l, account)

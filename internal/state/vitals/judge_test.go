@@ -92,6 +92,7 @@ func TestFaultsThatOnlyPeersShowAreFoundInTime(t *testing.T) {
 }
 
 func TestNobodyIsFoundInAHealthyHour(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	length := time.Hour
 	if testing.Short() {
@@ -108,6 +109,7 @@ func TestNobodyIsFoundInAHealthyHour(t *testing.T) {
 }
 
 func TestOnePauseIsNoFinding(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
 		for range 20 {
@@ -383,6 +385,7 @@ func TestABrokerIsStarvedByLastingStallsAndNotByOnePause(t *testing.T) {
 }
 
 func TestObjectsThatHangAreNoFinding(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	withFleet(t, 12, 2, func(t *testing.T, f *fleet) {
 		f.hungPercent.Store(25)

@@ -139,6 +139,7 @@ func TestAColdClusterWithSlowMachinesSwapsAtOnceAndThenEvensOut(t *testing.T) {
 }
 
 func TestOneHotLaneGetsOneSeatInEachZoneAndNoMore(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newWarmFleet(t, threeZones...)
 	f.shares[500] += 0.15
@@ -188,6 +189,7 @@ func TestALoadThatDriftsIsFollowedByOneCutPointInTenMinutes(t *testing.T) {
 }
 
 func TestSeatsOnNarrowLinksGetHelpAndKeepIt(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const rate = 150_000
 	f := newFleet(t, threeZones...)
@@ -255,6 +257,7 @@ func TestSeatsLeaveSlowMachinesForQuietOnesAndNothingMovesBack(t *testing.T) {
 }
 
 func TestTheSameSeatIsReplacedEachTimeThatItTurnsSlowEveryTwentyFiveSeconds(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newWarmFleet(t, threeZones...)
 	for turn := range 8 {
@@ -296,6 +299,7 @@ func TestSwapsAreBounded(t *testing.T) {
 }
 
 func TestWithoutASpareASlowBrokerIsLeftOutForLongerEachTimeAndAThirdAtMost(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	f := newFleetOf(t, fleetBrokers(6, []string{anyZone}), SeatEvents, anyZone)
 	f.run(60_000, time.Minute)

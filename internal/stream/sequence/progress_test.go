@@ -15,10 +15,12 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // Each band has twenty writers, and routing moves all bands in the middle of the overload.
 func TestTwoHundredOverloadedBrokersTakeNoBandFromEachOther(t *testing.T) {
+	tier.Slow(t)
 	const brokers, bands, bandPartitions = 200, 10, lane.BandLanes * lane.Slots
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
