@@ -72,3 +72,82 @@ Computing includes the network's tunnel, which runs on the same cores. The stage
 - **The control had worse hosts** in its measured time, so its tail is no fair measure of the old code. The secured run had a starved store, so it does not show what TLS costs in latency. It shows about 3 cores of brokers and 4 of the store.
 
 So the order of work is: move clients off slow brokers, then shorten the waits, and give compactors less to do.
+
+## The second table: `eb4fedb3`, with lean entries and the fixes for slow seats
+
+Other machines of the same sizes. [The run and its control](three-times-and-failing.md) gave a p50 of 376 ms and a p99 of 880, which are 1.7 and 2.7 times the limit.
+Brokers still mostly wait. The last were a store machine that lost 60% of its CPU and a broker's that lost 40%.
+
+| Machines: half / 90% / last | Count | Nodes' cores | Computing, % | Stolen, % | On disk, % | Sent, MB/s |
+|---|---|---|---|---|---|---|
+| broker, spares only | 37 | 7.5 | 9 / 13 / 18 | 3 / 12 / 40 | 0 / 0 / 0 | 5 / 10 / 14 |
+| broker, with a seat | 41 | 22.2 | 32 / 36 / 43 | 2 / 8 / 23 | 0 / 0 / 0 | 80 / 86 / 102 |
+| catalog | 3 | 3.0 | 18 / 18 / 32 | 7 / 7 / 14 | 32 / 32 / 50 | 10 / 10 / 26 |
+| compactor | 10 | 21.1 | 73 / 78 / 84 | 5 / 12 / 16 | 0 / 0 / 0 | 35 / 46 / 54 |
+| load | 30 | 0.0 | 36 / 42 / 47 | 2 / 7 / 20 | 0 / 0 / 0 | 38 / 38 / 38 |
+| store | 20 | 12.5 | 45 / 49 / 53 | 3 / 19 / 60 | 10 / 15 / 44 | 185 / 229 / 239 |
+
+| Stage, ms | A second | Typical | Slowest 1% | Machines' means: half / 90% / last | The last: its share of the work, computing, stolen |
+|---|---|---|---|---|---|
+| commit: draft | 17.6 | 43 | 409 | 103 / 144 / 172 | 0.1 times the mean, 67%, 5% |
+| commit: spacing | 17.6 | 39 | 598 | 47 / 86 / 103 | 0.1 times the mean, 67%, 5% |
+| commit: swap | 17.5 | 34 | 181 | 26 / 40 / 49 | 1.2 times the mean, 68%, 12% |
+| commit: upload | 17.6 | 228 | 969 | 298 / 359 / 420 | 0.1 times the mean, 67%, 5% |
+| fold: encode | 27.4 | 842 | 3899 | 1131 / 1228 / 1498 | 0.7 times the mean, 67%, 5% |
+| fold: get | 27.3 | 507 | 1865 | 545 / 633 / 676 | 0.9 times the mean, 68%, 12% |
+| fold: memory | 27.4 | 31 | 62 | 1 / 2 / 6 | 1.2 times the mean, 71%, 3% |
+| fold: propose | 26.2 | 32 | 91 | 21 / 23 / 24 | 1.1 times the mean, 84%, 5% |
+| fold: put | 46.5 | 243 | 1693 | 370 / 419 / 450 | 0.7 times the mean, 76%, 16% |
+| fold: readback | 46.5 | 199 | 1362 | 278 / 345 / 364 | 0.4 times the mean, 67%, 5% |
+| fold: survey | 23.4 | 110 | 468 | 131 / 143 / 148 | 0.8 times the mean, 68%, 12% |
+| fold: wait | 23.4 | 3046 | 9271 | 3029 / 3334 / 3357 | 0.7 times the mean, 67%, 5% |
+| ingest: claim | 409.5 | 5 | 21 | 6 / 9 / 29 | 0.0 times the mean, 10%, 40% |
+| ingest: commit | 2053.2 | 13 | 39 | 14 / 16 / 40 | 0.0 times the mean, 6%, 0% |
+| ingest: earlier_claims | 2053.2 | 8 | 165 | 18 / 28 / 104 | 0.0 times the mean, 9%, 3% |
+| ingest: encode | 409.5 | 3 | 15 | 3 / 5 / 13 | 0.5 times the mean, 14%, 2% |
+| ingest: gather | 413.4 | 96 | 115 | 94 / 95 / 98 | 0.4 times the mean, 16%, 23% |
+| ingest: put | 409.7 | 134 | 274 | 136 / 166 / 280 | 0.0 times the mean, 6%, 0% |
+| live: fold | 0.1 | 1703 | 2871 | 1468 / 1744 / 2047 | 1.0 times the mean, 6%, 1% |
+| live: part | 4.5 | 796 | 1927 | 828 / 1006 / 1034 | 0.5 times the mean, 14%, 17% |
+| live: publish | 0.1 | 235 | 381 | 227 / 259 / 291 | 1.0 times the mean, 35%, 6% |
+| live: survey | 0.1 | 214 | 378 | 213 / 239 / 282 | 1.0 times the mean, 6%, 1% |
+| read: earlier_gets | 65536.0 | 2 | 170 | 29 / 35 / 42 | 0.5 times the mean, 16%, 23% |
+| read: get | 65536.0 | 70 | 180 | 63 / 109 / 129 | 0.1 times the mean, 15%, 3% |
+
+## At three times the peak
+
+| Machines: half / 90% / last | Count | Nodes' cores | Computing, % | Stolen, % | On disk, % | Sent, MB/s |
+|---|---|---|---|---|---|---|
+| broker, spares only | 3 | 3.8 | 48 / 48 / 62 | 29 / 29 / 55 | 0 / 0 / 0 | 65 / 65 / 65 |
+| broker, with a seat | 117 | 79.4 | 34 / 48 / 64 | 5 / 13 / 41 | 0 / 0 / 0 | 74 / 111 / 187 |
+| catalog | 3 | 4.7 | 34 / 34 / 34 | 9 / 9 / 12 | 48 / 48 / 50 | 42 / 42 / 48 |
+| compactor | 40 | 54.7 | 45 / 57 / 71 | 2 / 7 / 11 | 0 / 0 / 0 | 28 / 40 / 47 |
+| load | 50 | 0.0 | 57 / 63 / 68 | 3 / 8 / 51 | 0 / 0 / 0 | 68 / 69 / 69 |
+| store | 44 | 36.9 | 53 / 59 / 66 | 5 / 28 / 56 | 12 / 21 / 39 | 227 / 269 / 357 |
+
+| Stage, ms | A second | Typical | Slowest 1% | Machines' means: half / 90% / last | The last: its share of the work, computing, stolen |
+|---|---|---|---|---|---|
+| commit: draft | 17.4 | 57 | 413 | 75 / 92 / 108 | 0.2 times the mean, 41%, 1% |
+| commit: spacing | 17.4 | 39 | 449 | 40 / 47 / 60 | 0.2 times the mean, 46%, 1% |
+| commit: swap | 17.3 | 43 | 167 | 47 / 55 / 60 | 0.2 times the mean, 52%, 1% |
+| commit: upload | 17.4 | 222 | 901 | 257 / 316 / 431 | 0.2 times the mean, 41%, 1% |
+| fold: encode | 79.7 | 428 | 996 | 457 / 570 / 700 | 1.1 times the mean, 71%, 2% |
+| fold: get | 79.8 | 457 | 994 | 485 / 518 / 571 | 0.9 times the mean, 38%, 1% |
+| fold: memory | 79.7 | 31 | 62 | 0 / 0 / 0 | 1.1 times the mean, 71%, 2% |
+| fold: propose | 79.6 | 41 | 144 | 46 / 48 / 52 | 1.1 times the mean, 71%, 2% |
+| fold: put | 99.9 | 300 | 1352 | 353 / 389 / 516 | 0.9 times the mean, 56%, 4% |
+| fold: readback | 100.1 | 205 | 966 | 260 / 296 / 391 | 0.9 times the mean, 56%, 4% |
+| fold: survey | 76.6 | 172 | 617 | 188 / 211 / 249 | 1.5 times the mean, 45%, 11% |
+| fold: wait | 76.6 | 2955 | 3987 | 2608 / 2674 / 2735 | 1.0 times the mean, 37%, 1% |
+| ingest: claim | 1167.7 | 6 | 100 | 10 / 21 / 46 | 0.0 times the mean, 7%, 28% |
+| ingest: commit | 5357.2 | 41 | 158 | 49 / 53 / 66 | 0.2 times the mean, 48%, 13% |
+| ingest: earlier_claims | 5357.2 | 37 | 549 | 57 / 123 / 287 | 0.1 times the mean, 7%, 28% |
+| ingest: encode | 1167.8 | 4 | 92 | 6 / 18 / 60 | 0.3 times the mean, 55%, 25% |
+| ingest: gather | 1176.3 | 98 | 249 | 103 / 113 / 174 | 0.2 times the mean, 55%, 25% |
+| ingest: put | 1167.4 | 148 | 465 | 151 / 196 / 299 | 0.0 times the mean, 7%, 28% |
+| live: fold | 0.1 | 2676 | 4342 | 2777 / 3066 / 3077 | 1.0 times the mean, 38%, 1% |
+| live: part | 8.4 | 899 | 2911 | 850 / 1114 / 2802 | 0.4 times the mean, 62%, 18% |
+| live: publish | 0.1 | 242 | 381 | 196 / 266 / 329 | 1.0 times the mean, 62%, 18% |
+| live: survey | 0.1 | 214 | 1276 | 207 / 285 / 1131 | 1.0 times the mean, 62%, 18% |
+| read: earlier_gets | 155312.0 | 2 | 369 | 40 / 70 / 370 | 0.6 times the mean, 57%, 6% |
+| read: get | 155312.0 | 11 | 381 | 43 / 72 / 633 | 0.0 times the mean, 20%, 55% |
