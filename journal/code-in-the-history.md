@@ -22,6 +22,15 @@ Each commit is the tip of a line of work. Its journal entry has the numbers.
 | `5117c516` | docs: regenerate the reference pages |
 | `a6f0fab3` | sequence: always claim a stalling writer late, beside six open flushes |
 | `eb8e97e3` | bench: the same at a rate that starves the slow seat |
+| `c315dd50` | read: try reading a retry's original without the pace or read-ahead |
+| `6d4e5de9` | trial: log buckets without links ahead |
+| `247c6fee` | scene: a benchmark of the catalog's faults (not for main) |
+| `ec04f35a` | scene: a benchmark of the catalog's faults (not for main) |
+| `1ce2edb0` | scene: a benchmark of the catalog's faults (not for main) |
+| `8241c0e6` | bench: time six stock clients on both stores and beside Apache Kafka |
+| `3fde611a` | kafka: read a producer that is at its ceiling without waiting for a turn |
+| `f02aa51d` | bench: a model of one cell's waits, and a burst of retries |
+| `e2c0e3b7` | sim: a spell of an overloaded catalog |
 
 The first, restarts of the catalog's members without a copy, [has since been finished](catalog-outages.md).
 The third paces a consumer whose commits queue up, which halved its replay.
