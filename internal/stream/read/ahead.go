@@ -26,12 +26,12 @@ type scout struct {
 // scout notes what follows the walk's start, in plan and in those after it, and requests the first that is missing.
 func (w *walk) scout(plan *plan) {
 	c := &w.cursors[w.index]
-	if c.scouted == plan {
+	if c.scouted == plan || w.lookup {
 		return
 	}
 	c.scouted = plan
 
-	s := scout{paced: !w.brieflyBehind}
+	s := scout{paced: !w.unpaced}
 	// It plans twice as far as it reads, so that a load knows which neighbours the other partitions will want.
 	share, found := w.r.pages.budget/scoutShare/int64(len(w.wants)), int64(0)
 	metBlocks := false
