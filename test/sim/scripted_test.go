@@ -17,8 +17,16 @@ import (
 
 // script runs a test on two brokers and a compactor, with no faults but its own.
 func script(t *testing.T, prepare func(*process), test func(*testing.T, *world)) {
+	scriptIn(t, scriptedScenario(), prepare, test)
+}
+
+func scriptedScenario() *scenario {
+	return &scenario{Brokers: 2, Compactors: 1, Grace: time.Second, CheckpointEntries: 2}
+}
+
+func scriptIn(t *testing.T, s *scenario, prepare func(*process), test func(*testing.T, *world)) {
 	inBubble(t, func(t *testing.T) {
-		w := newWorld(&scenario{Brokers: 2, Compactors: 1, Grace: time.Second, CheckpointEntries: 2})
+		w := newWorld(s)
 		for _, n := range w.nodes {
 			run := n.run
 			n.run = func(ctx context.Context, n *node, p *process) error {

@@ -92,7 +92,7 @@ func (d *damager) close() {
 
 // attach makes the vandal, and has the load's checker go by it.
 func (d *damager) attach(ctx context.Context, info up.Info, cat catalog.Reader, traffic *load.Config) error {
-	store, err := objstore.NewS3(ctx, info.S3.Config())
+	store, err := objstore.Open(ctx, info.S3.Config())
 	if err = errors.Join(err, d.err); err != nil {
 		return err
 	}

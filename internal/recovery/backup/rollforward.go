@@ -37,6 +37,8 @@ type roller struct {
 // roll is a cluster.RollForward. Whether the catalog has lost a claim or never had it, nobody can tell.
 // To commit it is right in both cases, since its producers have never been told "not written".
 func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.CommitFunc) error {
+	// A segment or a note that was never confirmed may have reached only one log bucket.
+	ctx = objstore.Lasting(ctx)
 	anchor, damaged, err := r.readAnchor(ctx, era)
 	if err != nil {
 		return err

@@ -45,13 +45,15 @@ type Writer struct {
 	mu sync.Mutex
 	// previous is kept for the PUTs that are under way when a chain is replaced. Either may be nil.
 	current, previous *sequence
-	run               run // of notes
+	run               run            // of notes
+	aheadDue          chan *sequence // nil unless LinkAhead runs
 }
 
 // A sequence is what a Writer knows of one of its chains. Writer.mu guards it.
 type sequence struct {
-	id   identity
-	last place // of the newest name; its Number is zero before the first
+	id    identity
+	last  place // of the newest name; its Number is zero before the first
+	ahead place // see planAhead
 
 	anchors  []place // segments that count, and those that links name
 	inFlight []place // segments that Put has not returned for
@@ -84,11 +86,18 @@ func (w *Writer) Name(late bool) string {
 	s := w.living(current)
 
 	lag := min(maxLag, (current-min(uint64(horizon), current))/lagShare)
-	mayKeep := s.last.Number > 0 && s.last.Generation <= current && current-s.last.Generation <= lag
-	if !mayKeep {
-		s.last.Generation = current
+	isRecent := func(p place) bool { return p.Number > 0 && p.Generation <= current && current-p.Generation <= lag }
+	switch {
+	case isRecent(s.last):
+		s.last.Number++
+	case isRecent(s.ahead) && s.ahead.Number > s.last.Number:
+		s.last = s.ahead
+	default:
+		s.last = place{Generation: current, Number: s.last.Number + 1}
 	}
-	s.last.Number++
+	if current-s.last.Generation == lag {
+		w.planAhead(s, current+1)
+	}
 	return segmentName(s.id.token, s.last, late)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -80,7 +81,14 @@ func (c *Cluster) registerChain(ctx context.Context) error {
 
 // KeepChain keeps a chain registered for this node's segments, until ctx ends.
 // It makes Run return objstore.ErrUnconditional if the store could not fence them.
-func (c *Cluster) KeepChain(ctx context.Context) { c.keepChain(ctx, c.chain) }
+func (c *Cluster) KeepChain(ctx context.Context) {
+	var ahead sync.WaitGroup
+	defer ahead.Wait()
+	if c.store.Log() != nil {
+		ahead.Go(func() { c.chain.LinkAhead(ctx) })
+	}
+	c.keepChain(ctx, c.chain)
+}
 
 func (c *Cluster) keepChain(ctx context.Context, w *chain.Writer) {
 	for c.ReadOnly() {

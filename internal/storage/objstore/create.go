@@ -42,21 +42,30 @@ func IsCreate(ctx context.Context) bool { return ctx.Value(ifAbsentKey{}) != nil
 // CheckCreate returns ErrUnconditional if the store lets Create replace an object.
 // Any other error means that it is not known yet.
 func CheckCreate(ctx context.Context, s Store) error {
+	if _, err := tryCreate(ctx, s); err != nil {
+		return err
+	}
+	return s.Log().checkCreate(ctx)
+}
+
+// tryCreate is CheckCreate for one bucket. It returns the objects that it may have left there.
+func tryCreate(ctx context.Context, s Store) (trials []string, _ error) {
 	// Probes may be deleted at any time, so one replacement proves nothing.
 	const tries = 3
 	for range tries {
 		name := trialName()
+		trials = append(trials, name)
 		if err := s.Put(ctx, name, probeBody[:]); err != nil {
-			return err
+			return trials, err
 		}
 		err := Create(ctx, s, name, probeBody[:1])
 		if errors.Is(err, ErrExists) {
-			return nil
+			return trials, nil
 		} else if err != nil {
-			return err
+			return trials, err
 		}
 	}
-	return ErrUnconditional
+	return trials, ErrUnconditional
 }
 
 // ifNoneMatch returns the header of that name for a PUT, or nil.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"hash/crc32"
+	"path"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -44,5 +45,6 @@ func (b Bucket) EmptySegment() (name string, data []byte) {
 		data = segment.Append(data, &segment.Block{Ends: make([]int, lane.Slots)}, segment.Plain)
 	}
 	// It is no part of the chain, where its number would leave a gap if it failed.
-	return segment.Name(b.Cluster.NewName()), segment.AppendTrailer(data, nil)
+	// It is in a key range all the same, since log buckets take only those.
+	return objstore.Spread(segment.Folder, path.Base(segment.Name(b.Cluster.NewName()))), segment.AppendTrailer(data, nil)
 }
