@@ -30,8 +30,16 @@ const ledgerTopic = "ledger"
 
 // withLedger takes the topic's settings, beside those that have every event compacted soon.
 func withLedger(t *testing.T, grace time.Duration, settings topic.Config, test func(*ledger)) {
+	withLedgerIn(t, ledgerScenario(grace), settings, test)
+}
+
+func ledgerScenario(grace time.Duration) *scenario {
+	return &scenario{Brokers: 1, Compactors: 1, Grace: grace, CheckpointEntries: 32}
+}
+
+func withLedgerIn(t *testing.T, s *scenario, settings topic.Config, test func(*ledger)) {
 	inBubble(t, func(t *testing.T) {
-		w := newWorld(&scenario{Brokers: 1, Compactors: 1, Grace: grace, CheckpointEntries: 32})
+		w := newWorld(s)
 		w.restartAll(w.nodes)
 		defer w.end()
 		time.Sleep(5 * time.Second)
