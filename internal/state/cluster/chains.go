@@ -84,7 +84,7 @@ func (c *Cluster) registerChain(ctx context.Context) error {
 func (c *Cluster) KeepChain(ctx context.Context) {
 	var ahead sync.WaitGroup
 	defer ahead.Wait()
-	if c.store.Log() != nil {
+	if false {
 		ahead.Go(func() { c.chain.LinkAhead(ctx) })
 	}
 	c.keepChain(ctx, c.chain)
