@@ -69,11 +69,25 @@ func withBoltFile(path string, fn func(boltFile) error) error {
 
 // verifyFile is verify for a database that is not being written.
 func verifyFile(path string) (c *contents, err error) {
+	readAhead(path)
 	err = withBoltFile(path, func(file boltFile) error {
 		c, err = verify(file, checksums{})
 		return err
 	})
 	return c, err
+}
+
+// readAhead brings a file into the page cache, as etcd will anyway. After a loss of power none of it is there, and
+// a walk in the tree's order would take one small read for each page. Any error is left to that walk.
+func readAhead(path string) {
+	file, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	for buffer := make([]byte, 1<<20); err == nil; {
+		_, err = file.Read(buffer)
+	}
 }
 
 // verify reads all of a database, and says what is wrong with it. It fills
