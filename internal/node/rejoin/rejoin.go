@@ -26,12 +26,14 @@ type Run struct {
 	Ended context.Context
 	// Process is for cluster.StartConfig, and the same in every run.
 	Process *cluster.Process
+	// FollowsAnother is false only in the process's first run.
+	FollowsAnother bool
 }
 
 // EachRun calls live until it returns for another reason than a restart of the catalog. live must have stopped all its parts by then.
 func EachRun(ctx context.Context, metrics prometheus.Registerer, log *slog.Logger, live func(Run) error) error {
 	process := new(cluster.Process)
-	for {
+	for runs := 0; ; runs++ {
 		ended, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		endedAt := sync.OnceValue(time.Now)
 		end := func() {
@@ -39,7 +41,7 @@ func EachRun(ctx context.Context, metrics prometheus.Registerer, log *slog.Logge
 			cancel()
 		}
 		scope := &scopedRegisterer{outer: metrics}
-		err := live(Run{Registerer: scope, End: end, Ended: ended, Process: process})
+		err := live(Run{Registerer: scope, End: end, Ended: ended, Process: process, FollowsAnother: runs > 0})
 		restarted := ended.Err() != nil
 		end()
 		switch {

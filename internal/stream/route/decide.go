@@ -24,6 +24,8 @@ const (
 
 	// A backlog is over after a calm as long as itself, within these bounds. So a hiccup holds up no swap for long.
 	shortestCalm, longestCalm = 3 * time.Second, 15 * time.Second
+	// returnTime is how long after an outage a backlog is assumed. By then the seats' reports show it.
+	returnTime = 6 * time.Second
 	// relapseTime is how soon after its end a backlog must return to count as the same.
 	relapseTime = 30 * time.Second
 

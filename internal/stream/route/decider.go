@@ -132,6 +132,10 @@ func (r *Router) decideOnce(ctx context.Context, d *decider, stored map[string]s
 		reports = append(reports, received)
 	}
 	findings := vitals.Judge(t.vitalsOf(reports))
+	// Producers come back one by one, so the first seats to get what has waited would pass for slow ones.
+	if r.cfg.FollowsOutage && now.Sub(r.began) < returnTime {
+		findings.Backlog = true
+	}
 	if findings.NeedsWitness && r.cfg.Vitals != nil {
 		r.cfg.Vitals.Witness()
 	}
