@@ -1,13 +1,12 @@
 package catalogserver
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
@@ -111,11 +110,10 @@ func (db database) clusterPrefixes() ([]string, error) {
 	tx.LockOutsideApply()
 	defer tx.Unlock()
 	tx.UnsafeCreateBucket(schema.Key)
-	err := tx.UnsafeForEach(schema.Key, func(_, value []byte) error {
-		var kv mvccpb.KeyValue
-		err := proto.Unmarshal(value, &kv)
-		if prefix, ok := strings.CutSuffix(string(kv.Key), tarn.IdentityKey); ok {
-			prefixes[prefix] = true
+	err := tx.UnsafeForEach(schema.Key, func(id, value []byte) error {
+		r, err := parseRecord(id, value)
+		if prefix, ok := bytes.CutSuffix(r.key, []byte(tarn.IdentityKey)); ok {
+			prefixes[string(prefix)] = true
 		}
 		return err
 	})

@@ -64,18 +64,39 @@ func (m *Member) serveCopy(w http.ResponseWriter, r *http.Request) {
 	}
 	withLog := r.FormValue("with") == "log"
 	if !withLog {
-		ctx, cancel := context.WithTimeout(r.Context(), barrierTimeout)
-		defer cancel()
-		// A deletion goes through the log even if it finds nothing, and even
-		// when the database is full.
-		if _, err := etcd.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("\x00barrier")}); err != nil {
-			http.Error(w, "no quorum: "+err.Error(), http.StatusServiceUnavailable)
+		if err := etcd.commitBarrier(r.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 	}
 	if err := m.writeCopy(gob.NewEncoder(w), etcd, withLog); err != nil {
 		m.log.Warn("could not give a copy to a recovering member", "error", err)
 	}
+}
+
+// commitBarrier returns once this member has applied an entry that was proposed after the call.
+func (s *server) commitBarrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	// A deletion goes through the log even if it finds nothing, and even
+	// when the database is full.
+	if _, err := s.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("\x00barrier")}); err != nil {
+		return fmt.Errorf("no quorum: %w", err)
+	}
+	return nil
+}
+
+func writeEntries(enc *gob.Encoder, entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		data, err := proto.Marshal(entry)
+		if err == nil {
+			_, err = pieceWriter{enc: enc, isEntry: true}.Write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (m *Member) writeCopy(enc *gob.Encoder, etcd *server, withLog bool) error {
@@ -98,14 +119,8 @@ func (m *Member) writeCopy(enc *gob.Encoder, etcd *server, withLog bool) error {
 		if err != nil {
 			return err
 		}
-		for _, entry := range log.entries {
-			data, err := proto.Marshal(entry)
-			if err == nil {
-				_, err = pieceWriter{enc: enc, isEntry: true}.Write(data)
-			}
-			if err != nil {
-				return err
-			}
+		if err := writeEntries(enc, log.entries); err != nil {
+			return err
 		}
 		end.Commit = log.state.GetCommit()
 	}

@@ -38,11 +38,14 @@ type report struct {
 	Running bool // its etcd is started, so it can give a copy
 	Led     bool // and knows of a leader; Last and Term are then left out
 	Serving bool // and answers clients
+	Opening bool // or is about to, which an earlier release does not say
 	Last    position
 	Term    uint64 // the latest that it has seen
 	// Unproven says that nothing confirms its database's position, and no operator has accepted that.
 	Unproven bool
 	Override bool // an operator has accepted loss
+
+	extendable bool // its disk needs nothing but entries; only the member itself knows
 }
 
 type action int
@@ -53,7 +56,8 @@ const (
 	actFound          // start the log of a new cluster
 	actImport         // fill the disk from an outside etcd
 	actKeep           // start from the member's own log
-	actCopy           // start from a copy of the donor's
+	actExtend         // start from that, with the donor's entries that it lacks
+	actCopy           // start from a copy of the donor's database and log
 )
 
 // A step is what a recovering member does next.
@@ -63,8 +67,8 @@ type step struct {
 	usual   bool     // the wait is part of any first start
 	cluster string   // empty with actAdvance: draw a name
 	term    uint64   // the member must never again vote in this term or an earlier one
-	donor   string   // for actCopy
-	fresh   position // the least that the copy must reach
+	donor   string   // for actExtend and actCopy
+	fresh   position // the least that the donor's log must reach
 	serving bool     // the donor answers clients
 	lossy   bool     // only an override allows it
 }
@@ -147,6 +151,9 @@ func decide(names []string, self report, others map[string]report) step {
 	switch {
 	case isFreshest && !self.Unproven:
 		next.action, next.donor = actKeep, ""
+	// An override seals the log, which only a copy can do before it counts as a good disk.
+	case !isFreshest && self.extendable && !override:
+		next.action, next.donor = actExtend, logged.Name
 	case isFreshest && next.donor == "":
 		return wait(unprovenDisk)
 	case next.donor == "":

@@ -42,6 +42,7 @@ func TestNoMemberStartsWithoutEveryCommittedEntryAndTerm(t *testing.T) {
 			}
 		}
 		self := reports[rapid.SampledFrom(names).Draw(t, "self")]
+		self.extendable = self.Stage == stageLogged && rapid.Bool().Draw(t, "extendable")
 		others := map[string]report{}
 		for _, name := range names {
 			if name != self.Name && rapid.IntRange(0, 5).Draw(t, "silent") < 5 {
@@ -50,7 +51,7 @@ func TestNoMemberStartsWithoutEveryCommittedEntryAndTerm(t *testing.T) {
 		}
 
 		next := decide(names, self, others)
-		start := map[action]position{actKeep: self.Last, actCopy: others[next.donor].Last}[next.action]
+		start := map[action]position{actKeep: self.Last, actExtend: others[next.donor].Last, actCopy: others[next.donor].Last}[next.action]
 		if next.action != actWait && (start.compare(committed) < 0 || next.term < term) {
 			t.Fatalf("%+v starts from %v, with %v committed and term %d seen", next, start, committed, term)
 		}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 )
@@ -18,6 +19,7 @@ import (
 //	member/wal, member/snap             etcd's log and database
 //	member/<stage>.<cluster>.<name>     an empty file that says whose they are
 //	member/condemned                    an empty file: a majority holds other data
+//	member/suspect                      an empty file: damage was seen, so a copy is better than this
 //	last-damage                         what was last found wrong with this disk
 //	snapshot                            a leader's database while it is vetted
 //	incoming/, replaced/                the new and the old member/ while a copy is installed
@@ -30,6 +32,7 @@ func (d disk) incoming() string   { return filepath.Join(d.dir, "incoming") }
 func (d disk) spool() string      { return filepath.Join(d.dir, "snapshot") }
 func (d disk) damageNote() string { return filepath.Join(d.dir, "last-damage") }
 func (d disk) condemned() string  { return filepath.Join(d.member(), "condemned") }
+func (d disk) suspect() string    { return filepath.Join(d.member(), "suspect") }
 func (d disk) replaced() string   { return filepath.Join(d.dir, "replaced") }
 
 func walDir(member string) string       { return filepath.Join(member, "wal") }
@@ -116,6 +119,10 @@ type ownDisk struct {
 	log      raftLog
 	database *contents // nil if no log was begun, or if there is a fault
 	fault    error
+	// wantsCopy says that an earlier process saw damage, or that a donor's log did not meet this one.
+	wantsCopy bool
+	pending   bool   // database is a leader's snapshot that has yet to be put in place
+	received  suffix // what keep is to append
 }
 
 func (o *ownDisk) records() checksums {
@@ -134,9 +141,14 @@ func (d disk) examine() *ownDisk {
 	if fileutil.Exist(d.condemned()) {
 		return &ownDisk{fault: errors.New("a majority of the members hold other data")}
 	}
-	log, err := readLog(d.member())
-	if err != nil {
-		return &ownDisk{fault: fmt.Errorf("its log: %w", err)}
+	var database *contents
+	var err error
+	var verifying sync.WaitGroup
+	verifying.Go(func() { database, err = verifyFile(databasePath(d.member())) })
+	log, logFault := readLog(d.member())
+	verifying.Wait()
+	if logFault != nil {
+		return &ownDisk{fault: fmt.Errorf("its log: %w", logFault)}
 	}
 	if !log.begun() {
 		return d.examineWithoutLog()
@@ -144,9 +156,9 @@ func (d disk) examine() *ownDisk {
 
 	// etcd records a leader's snapshot in the log before it puts that database in
 	// place, and after a crash in between it starts from the snapshot's file.
-	database, err := verifyFile(databasePath(d.member()))
 	pending := filepath.Join(d.member(), "snap", fmt.Sprintf("%016x.snap.db", log.base.Index))
-	if err == nil && database.applied.Index < log.base.Index && fileutil.Exist(pending) {
+	isPending := err == nil && database.applied.Index < log.base.Index && fileutil.Exist(pending)
+	if isPending {
 		database, err = verifyFile(pending)
 	}
 	if err == nil {
@@ -155,7 +167,7 @@ func (d disk) examine() *ownDisk {
 	if err != nil {
 		return &ownDisk{fault: fmt.Errorf("its database: %w", err)}
 	}
-	return &ownDisk{log: log, database: database}
+	return &ownDisk{log: log, database: database, pending: isPending, wantsCopy: fileutil.Exist(d.suspect())}
 }
 
 // examineWithoutLog tells an interrupted founding, whose files may be removed, from
@@ -210,10 +222,17 @@ func (d disk) inspect(own *ownDisk, names []string) (report, error) {
 	return self, nil
 }
 
-// keep prepares the member's own log and database for a start.
+// keep prepares the member's own log and database for a start. own then has the log as it was left.
 func (d disk) keep(own *ownDisk, term uint64, peerURLs map[string]string) error {
-	if err := forgoVote(d.member(), term); err != nil {
+	settled := own.database.settled(own.log)
+	log, err := extendLog(d.member(), term, own.received)
+	if err != nil {
 		return err
+	}
+	own.log = log
+	// Opening a database goes through all its pages, so it is left to etcd unless something must change.
+	if at, fits := own.database.bookmarked(log); fits && at == own.database.applied && own.database.isAddressed(peerURLs) && !own.pending {
+		return nil
 	}
 	return withDatabase(d.member(), func(db database) error {
 		db.readdress(peerURLs)
@@ -221,7 +240,7 @@ func (d disk) keep(own *ownDisk, term uint64, peerURLs map[string]string) error 
 		if db.applied() != own.database.applied {
 			return nil
 		}
-		db.setApplied(own.database.settled(own.log))
+		db.setApplied(settled)
 		db.renewBookmark(own.database.state.revision)
 		return nil
 	})

@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,11 +21,14 @@ import (
 // renewTimeout bounds one try at the write. A leader may be replaced while it is on its way.
 const renewTimeout = 2 * time.Second
 
+// defaultIncarnationKey stands for all, since they are renewed together.
+var defaultIncarnationKey = []byte(store.DefaultPrefix + tarn.IncarnationKey)
+
 // openToClients lets the client port answer, once nodes can tell that the catalog has restarted.
 //
 // Disks that were put back look just as they did, and so a node that was away would go on with them.
 // But every member has had to restart for that, and none can have found another that was serving. So
-// such a member first rewrites each cluster's incarnation, which every read and commit of a node looks at.
+// such a member first sees to it that each cluster's incarnation is rewritten, which every read and commit of a node looks at.
 //
 // Raft gives a member that has joined a serving one that write, or a later one. But the first releases
 // wrote none, and nodes refuse a catalog without one. So it writes that of the default prefix if it must.
@@ -33,12 +38,28 @@ func (m *Member) openToClients(ctx context.Context, etcd *server, joinedServing 
 	case <-ctx.Done():
 		return nil
 	}
-	prefixes, err := prefixesToRenew(ctx, etcd, joinedServing)
-	if err != nil {
-		return fmt.Errorf("finding the clusters in the database: %w", err)
-	}
 	retry := backoff.Backoff{Min: 20 * time.Millisecond, Max: 400 * time.Millisecond}
-	for len(prefixes) > 0 && renewIncarnations(ctx, etcd, prefixes) != nil {
+	var prefixes []string
+	for {
+		stored, err := etcd.Range(ctx, &pb.RangeRequest{Key: defaultIncarnationKey, Serializable: true})
+		if err != nil {
+			return fmt.Errorf("reading the incarnation: %w", err)
+		}
+		var revision int64
+		if len(stored.Kvs) > 0 {
+			if joinedServing || etcd.hasRenewed(stored.Kvs[0].Value) {
+				break
+			}
+			revision = stored.Kvs[0].ModRevision
+		}
+		if prefixes == nil {
+			if prefixes, err = prefixesToRenew(etcd, joinedServing); err != nil {
+				return fmt.Errorf("finding the clusters in the database: %w", err)
+			}
+		}
+		if renewIncarnations(ctx, etcd, prefixes, revision) == nil {
+			break
+		}
 		if retry.Wait(ctx) != nil {
 			return nil
 		}
@@ -47,18 +68,26 @@ func (m *Member) openToClients(ctx context.Context, etcd *server, joinedServing 
 	return nil
 }
 
-func prefixesToRenew(ctx context.Context, etcd *server, joinedServing bool) ([]string, error) {
-	if !joinedServing {
-		return database{etcd.Backend()}.clusterPrefixes()
+// hasRenewed reports whether an incarnation was written after all that this member recovered. No disk had
+// that entry, so no node has met the incarnation before. A second one would make all nodes join twice.
+func (s *server) hasRenewed(incarnation []byte) bool {
+	last, _ := s.recent.storage.LastIndex()
+	if last <= s.recovered {
+		return false
 	}
-	stored, err := etcd.Range(ctx, &pb.RangeRequest{Key: []byte(store.DefaultPrefix + tarn.IncarnationKey), Serializable: true})
-	if err != nil || len(stored.Kvs) > 0 {
-		return nil, err
-	}
-	return []string{store.DefaultPrefix}, nil
+	entries, _ := s.recent.storage.Entries(s.recovered+1, last+1, math.MaxUint64) // none, if etcd has dropped some
+	return slices.ContainsFunc(entries, record{key: defaultIncarnationKey, value: incarnation}.mayBeFromEntry)
 }
 
-func renewIncarnations(ctx context.Context, etcd *server, prefixes []string) error {
+func prefixesToRenew(etcd *server, joinedServing bool) ([]string, error) {
+	if joinedServing {
+		return []string{store.DefaultPrefix}, nil
+	}
+	return database{etcd.Backend()}.clusterPrefixes()
+}
+
+// renewIncarnations fails if that of the default prefix is no longer at revision, as when another member was first.
+func renewIncarnations(ctx context.Context, etcd *server, prefixes []string, revision int64) error {
 	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
 	defer cancel()
 	// A full catalog must open too, since only a node can free it. The next write raises the alarm again.
@@ -73,12 +102,16 @@ func renewIncarnations(ctx context.Context, etcd *server, prefixes []string) err
 	}
 
 	incarnation := []byte(rand.Text())
-	renew := &pb.TxnRequest{}
+	unchanged := &pb.Compare{Key: defaultIncarnationKey, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
+	renew := &pb.TxnRequest{Compare: []*pb.Compare{unchanged}}
 	for _, prefix := range prefixes {
 		put := &pb.PutRequest{Key: []byte(prefix + tarn.IncarnationKey), Value: incarnation}
 		renew.Success = append(renew.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
 	}
-	_, err := etcd.Txn(ctx, renew)
+	result, err := etcd.Txn(ctx, renew)
+	if err == nil && !result.Succeeded {
+		return errors.New("another member has renewed it")
+	}
 	if !errors.Is(err, etcderrors.ErrNoSpace) {
 		return err
 	}

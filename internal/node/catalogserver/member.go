@@ -73,13 +73,13 @@ type Member struct {
 	speed   speedometer
 	metrics metrics
 
-	waiting  atomic.Pointer[string] // why etcd has not been started
-	evidence atomic.Pointer[report] // what the disk holds, while etcd is not started
+	waiting  atomic.Pointer[string]   // why etcd has not been started
+	evidence atomic.Pointer[evidence] // what the disk holds, while etcd is not started
 	etcd     atomic.Pointer[server]
 	override atomic.Bool
 
 	own           *ownDisk // what this process found on the disk; only recover uses it
-	joinedServing bool     // recover has taken a copy from a member that was serving
+	joinedServing bool     // recover has caught up from a member that was serving
 	post          guardPost
 	receiving     sync.Mutex // held while a leader's snapshot is spooled and vetted
 	handOvers     rate.Sometimes
@@ -166,14 +166,14 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 
-	// From here on the log can grow, so what was read from it is no evidence.
-	m.evidence.Store(nil)
 	m.own = nil
 	m.waiting.Store(new("starting etcd"))
 	etcd, err := m.openGuarded(ctx, cluster)
 	if err != nil {
 		return err
 	}
+	// From here on the log can grow, so what was read from it is no evidence.
+	m.evidence.Store(nil)
 	if err := etcd.start(m.cfg); err != nil {
 		return err
 	}

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	reportPath = "/tarn/v1/report"
-	copyPath   = "/tarn/v1/copy"
+	reportPath  = "/tarn/v1/report"
+	copyPath    = "/tarn/v1/copy"
+	entriesPath = "/tarn/v1/entries"
 
 	peerDialTimeout = time.Second
 	// peerIdleTimeout is how long another member may stay silent in an answer.
@@ -65,6 +66,7 @@ func (m *Member) servePeers(fail func(error)) (stop func(), err error) {
 	mux.HandleFunc("GET "+reportPath, m.serveReport)
 	mux.HandleFunc("GET "+probePath, m.serveProbe)
 	mux.HandleFunc("POST "+copyPath, m.serveCopy)
+	mux.HandleFunc("POST "+entriesPath, m.serveEntries)
 	mux.HandleFunc("POST "+rafthttp.RaftSnapshotPrefix, m.serveSnapshot)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if etcd := m.etcd.Load(); etcd != nil {
@@ -99,7 +101,7 @@ func (m *Member) report() (report, error) {
 	etcd := m.etcd.Load()
 	if etcd == nil {
 		if self := m.evidence.Load(); self != nil {
-			return *self, nil
+			return self.report, nil
 		}
 		return report{}, errors.New(*m.waiting.Load())
 	}
@@ -107,6 +109,7 @@ func (m *Member) report() (report, error) {
 	// acknowledged what. Only once it has stepped down does its disk tell all,
 	// so look for a leader first and read the log second.
 	self := report{Name: m.cfg.Name, Cluster: etcd.cluster, Stage: stageLogged, Running: true, Led: etcd.led(), Serving: etcd.isOpen()}
+	self.Opening = !self.Serving
 	if self.Led {
 		return self, nil
 	}
@@ -176,7 +179,15 @@ func (m *Member) ask(ctx context.Context, method, name, path string) (io.ReadClo
 	if resp.StatusCode != http.StatusOK {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
-		return nil, errors.New(strings.TrimSpace(string(text)))
+		return nil, peerRefusal{status: resp.StatusCode, text: strings.TrimSpace(string(text))}
 	}
 	return resp.Body, nil
 }
+
+// A peerRefusal is another member's answer that is not a success.
+type peerRefusal struct {
+	status int
+	text   string
+}
+
+func (r peerRefusal) Error() string { return r.text }

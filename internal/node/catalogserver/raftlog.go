@@ -22,6 +22,8 @@ type raftLog struct {
 	base    position // the entries up to here are in the database
 	entries []*raftpb.Entry
 	state   *raftpb.HardState
+	// overtaken is the record of base, if that of an older snapshot comes after it.
+	overtaken *walpb.Snapshot
 }
 
 func (l raftLog) last() position {
@@ -85,7 +87,7 @@ func newestSnapshot(member string) (newest *walpb.Snapshot, isLast bool, _ error
 }
 
 func openLog(member string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (*wal.WAL, raftLog, error) {
-	base, _, err := newestSnapshot(member)
+	base, isLast, err := newestSnapshot(member)
 	if err != nil {
 		return nil, raftLog{}, err
 	}
@@ -94,6 +96,9 @@ func openLog(member string, open func(*zap.Logger, string, *walpb.Snapshot) (*wa
 		return nil, raftLog{}, err
 	}
 	log := raftLog{ids: &pb.Metadata{}, base: position{Term: base.GetTerm(), Index: base.GetIndex()}}
+	if !isLast {
+		log.overtaken = base
+	}
 	var ids []byte
 	if ids, log.state, log.entries, err = w.ReadAll(); err == nil {
 		err = proto.Unmarshal(ids, log.ids)
@@ -109,27 +114,41 @@ func openLog(member string, open func(*zap.Logger, string, *walpb.Snapshot) (*wa
 // where it may have given one that its disk does not show. It records a vote
 // for the member itself, which no candidate has.
 func forgoVote(member string, term uint64) error {
+	_, err := extendLog(member, term, suffix{})
+	return err
+}
+
+// extendLog is forgoVote that then appends some entries, and returns the whole log.
+func extendLog(member string, term uint64, more suffix) (raftLog, error) {
 	w, log, err := openLog(member, wal.Open)
 	// A crash can tear the last record, which was then never acknowledged.
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		if cause := repairLog(member); cause != nil {
-			return fmt.Errorf("cutting a torn record off its log: %w (%w)", cause, err)
+			return raftLog{}, fmt.Errorf("cutting a torn record off its log: %w (%w)", cause, err)
 		}
 		w, log, err = openLog(member, wal.Open)
 	}
 	if err != nil {
-		return err
+		return raftLog{}, err
 	}
 	// etcd goes by the last record.
-	base, isLast, err := newestSnapshot(member)
-	if err == nil && !isLast {
-		err = w.SaveSnapshot(base)
+	if log.overtaken != nil {
+		err = w.SaveSnapshot(log.overtaken)
 	}
-	if state := log.state; err == nil && (state.GetTerm() < term || state.GetVote() == 0) {
+	// The term goes first, so that no crash leaves an entry from a term to come.
+	state := log.state
+	if err == nil && (state.GetTerm() < term || state.GetVote() == 0) {
 		state.Term, state.Vote = new(max(term, state.GetTerm())), log.ids.NodeID
 		err = errors.Join(w.Save(state, nil), w.Sync())
 	}
-	return errors.Join(err, w.Close())
+	if err == nil && len(more.entries) > 0 {
+		// Records are read in order, so an entry replaces any of its index and all after that.
+		kept := more.entries[0].GetIndex() - log.base.Index - 1
+		log.entries = append(log.entries[:kept], more.entries...)
+		state.Commit = new(max(state.GetCommit(), more.commit))
+		err = errors.Join(w.Save(state, more.entries), w.Sync())
+	}
+	return log, errors.Join(err, w.Close())
 }
 
 // repairLog cuts off a torn last record. etcd first copies the whole file, which

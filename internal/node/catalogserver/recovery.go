@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,13 @@ const (
 	// importRetry spaces the tries at an import, each of which reads the whole cluster.
 	importRetry = 2 * time.Second
 )
+
+// evidence is what a member can tell the others before its etcd starts. It is kept
+// while etcd opens its files, or the others would wait for that before they open theirs.
+type evidence struct {
+	report
+	log raftLog
+}
 
 // recover returns, with the name of the cluster, once the disk covers all that
 // an earlier process of this member could have promised. That stays true
@@ -47,6 +55,7 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 			continue
 		case actFound:
 			m.log.Info("founding a new catalog", "catalog", next.cluster)
+			m.evidence.Store(nil)
 			return next.cluster, m.disk.clearLog()
 		case actImport:
 			m.waiting.Store(new("importing the cluster from the outside etcd"))
@@ -64,14 +73,25 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 			continue
 		case actKeep:
 			m.log.Info("recovered: this member's log is the freshest")
-			m.post.expect(m.own.records())
-			if err := m.disk.keep(m.own, next.term, m.cfg.peerURLs()); err != nil {
-				return "", err
+			if err := m.keep(next.term); err != nil || !next.lossy {
+				return next.cluster, err
 			}
-			if next.lossy {
-				return next.cluster, m.confess(m.disk.member())
+			m.evidence.Store(nil)
+			return next.cluster, m.confess(m.disk.member())
+		case actExtend:
+			m.waiting.Store(new("catching up from " + next.donor))
+			received, err := m.fetchSuffix(ctx, next)
+			if err == nil {
+				m.log.Info("recovered: took the entries that this member lacked", "from", next.donor, "entries", len(received.entries))
+				m.joinedServing = next.serving
+				m.own.received = received
+				return next.cluster, m.keep(max(next.term, received.term))
 			}
-			return next.cluster, nil
+			if errors.Is(err, errNeedsCopy) {
+				m.own.wantsCopy = true
+				continue
+			}
+			next = wait("could not catch up from %s: %v", next.donor, err)
 		case actCopy:
 			m.waiting.Store(new("catching up from " + next.donor))
 			began := time.Now()
@@ -79,6 +99,7 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 			if err == nil {
 				m.log.Info("recovered: caught up from another member", "from", next.donor, "bytes", size, "took", time.Since(began).Round(time.Millisecond))
 				m.joinedServing = next.serving
+				m.evidence.Store(nil)
 				return next.cluster, m.disk.install()
 			}
 			next = wait("could not catch up from %s: %v", next.donor, errors.Join(err, os.RemoveAll(m.disk.incoming())))
@@ -105,10 +126,25 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 	}
 }
 
+// keep prepares the member's own disk for a start, and tells the others what it then holds.
+func (m *Member) keep(term uint64) error {
+	m.post.expect(m.own.records())
+	if err := m.disk.keep(m.own, term, m.cfg.peerURLs()); err != nil {
+		return err
+	}
+	if before := m.evidence.Load(); before != nil {
+		after := &evidence{report: before.report, log: m.own.log}
+		after.Last = after.log.last()
+		after.Term = after.log.state.GetTerm()
+		m.evidence.Store(after)
+	}
+	return nil
+}
+
 // nextStep asks the others and decides.
 //
 // If they have a leader, the member's own log does not count. The donor
-// commits a barrier and gives a copy of its state from after that. This member
+// commits a barrier, and gives its entries up to that or a copy from after it. This member
 // is not running, so a majority without it has stored the barrier, and so all
 // that came before. No vote or acknowledgement that it has forgotten can
 // overturn that majority.
@@ -125,14 +161,25 @@ func (m *Member) nextStep(ctx context.Context) (step, error) {
 	others, silent := m.survey(ctx)
 	// Map order spreads the tries, in case a donor is stuck.
 	for _, other := range others {
-		if !other.Led {
+		if !other.Led || other.Opening {
 			continue
 		}
 		self, err := m.disk.identity()
 		if self.Cluster != "" && self.Cluster != other.Cluster {
 			return foreign(self, other), err
 		}
-		return step{action: actCopy, cluster: other.Cluster, donor: other.Name, serving: other.Serving}, err
+		next := step{action: actCopy, cluster: other.Cluster, donor: other.Name, serving: other.Serving}
+		if self.Stage == stageFounded && m.own.isExtendable() && slices.Equal(m.own.database.names(), m.names) {
+			next.action = actExtend
+		}
+		return next, err
+	}
+
+	for _, other := range others {
+		if other.Led {
+			// A new incarnation may or may not be among what it would give, so this member would have to write another.
+			return wait("waiting for %s to open to clients", other.Name), nil
+		}
 	}
 
 	if m.evidence.Load() == nil {
@@ -141,9 +188,10 @@ func (m *Member) nextStep(ctx context.Context) (step, error) {
 			return step{}, fmt.Errorf("folder %s: %w", m.cfg.Dir, err)
 		}
 		self.Unproven = self.Stage == stageLogged && !m.cfg.TrustOldDisk && !m.own.database.isProven(m.own.log)
-		m.evidence.Store(&self)
+		m.evidence.Store(&evidence{report: self, log: m.own.log})
 	}
-	self := *m.evidence.Load()
+	self := m.evidence.Load().report
+	self.extendable = self.Stage == stageLogged && m.own.isExtendable()
 	self.Override = m.override.Load()
 	if self.Unproven && len(m.names) == 1 {
 		return step{}, errors.New(unprovenDisk) // no other member can end the wait

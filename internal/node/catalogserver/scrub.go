@@ -151,6 +151,7 @@ func (m *Member) noteDamage(fault error) error {
 	if err := os.WriteFile(m.disk.damageNote(), []byte(fault.Error()+"\n"), 0o600); err != nil {
 		m.log.Warn("could not leave a note of the damage", "error", err)
 	}
+	_ = os.WriteFile(m.disk.suspect(), nil, 0o600) // without it the next process goes by its own checks
 	return fmt.Errorf("this member's disk is damaged, and a restart replaces it from the others: %w", fault)
 }
 

@@ -36,6 +36,7 @@ type server struct {
 	cluster   string
 	peers     http.Handler
 	recent    recentLog
+	recovered uint64 // the last entry of the log that it was started with
 	onDisk    diskLog
 	stopping  atomic.Bool
 	open      chan struct{} // closed once the client port may answer: see openToClients
@@ -97,12 +98,14 @@ func openServer(cfg Config, cluster string, log *slog.Logger) (*server, error) {
 
 // start lets etcd run. If it fails, etcd is stopped again.
 func (s *server) start(cfg Config) (err error) {
+	if s.recent, err = recentLogOf(s.EtcdServer); err != nil {
+		s.Cleanup()
+		return err
+	}
+	s.recovered, _ = s.recent.storage.LastIndex()
 	s.Start()
 	s.peers = etcdhttp.NewPeerHandler(s.Logger(), s.EtcdServer)
-	if s.recent, err = recentLogOf(s.EtcdServer); err == nil {
-		s.closePort, err = s.serveNodes(cfg)
-	}
-	if err != nil {
+	if s.closePort, err = s.serveNodes(cfg); err != nil {
 		s.stop()
 	}
 	return err

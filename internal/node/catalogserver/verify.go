@@ -36,7 +36,8 @@ type contents struct {
 	bookmark    *bookmark
 	state       state
 	voters      []uint64
-	spaceAlarms map[uint64]bool // by member
+	peerURLs    map[string][]string // by name
+	spaceAlarms map[uint64]bool     // by member
 	leases      map[int64]bool
 	leased      map[string]int64 // the lease of each key that has one
 	last        mvcc.Revision
@@ -46,6 +47,11 @@ type contents struct {
 }
 
 func (c *contents) names() []string { return slices.Sorted(maps.Values(c.members)) }
+
+// isAddressed reports whether database.readdress would change nothing.
+func (c *contents) isAddressed(peerURLs map[string]string) bool {
+	return maps.EqualFunc(c.peerURLs, peerURLs, func(stored []string, url string) bool { return slices.Equal(stored, []string{url}) })
+}
 
 // withBoltFile opens the newest transaction of a database that is not being written.
 func withBoltFile(path string, fn func(boltFile) error) error {
@@ -73,7 +79,7 @@ func verifyFile(path string) (c *contents, err error) {
 // verify reads all of a database, and says what is wrong with it. It fills
 // records, unless that is nil.
 func verify(file boltFile, records checksums) (*contents, error) {
-	c := &contents{records: records, members: map[uint64]string{}, spaceAlarms: map[uint64]bool{}, leases: map[int64]bool{}, leased: map[string]int64{}}
+	c := &contents{records: records, members: map[uint64]string{}, peerURLs: map[string][]string{}, spaceAlarms: map[uint64]bool{}, leases: map[int64]bool{}, leased: map[string]int64{}}
 	buckets, err := file.walk(c.take)
 	if err != nil {
 		return nil, err
@@ -109,6 +115,7 @@ func (c *contents) take(bucket string, key, value []byte) error {
 			err = errors.New("it is another member")
 		}
 		c.members[uint64(member.ID)] = member.Name
+		c.peerURLs[member.Name] = member.PeerURLs
 	case "lease":
 		var lease leasepb.Lease
 		err = proto.Unmarshal(value, &lease)
