@@ -144,6 +144,10 @@ func (m *Member) loggedFrom(from uint64) (_ []*raftpb.Entry, end copyEnd, err er
 	} else if etcd := m.etcd.Load(); etcd != nil {
 		log, err = readLog(m.disk.member())
 		end.Cluster = etcd.cluster
+		if etcd.led() {
+			// The log may have the new incarnation by now, and the other member would write a second.
+			err = errors.New("it has a leader now")
+		}
 	} else {
 		err = errors.New(*m.waiting.Load())
 	}

@@ -152,11 +152,12 @@ func TestALogIsExtendedOnlyByOneOfTheSameHistory(t *testing.T) {
 func TestMembersThatStartTogetherWriteOneIncarnation(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	before := c.put("k", nil)
+	before := c.get(tarn.IncarnationKey)
 	c.kill(c.members...)
 	c.start(c.members...)
 	c.awaitReady(c.members...)
-	if got := c.get(tarn.IncarnationKey).Revision; got != before+1 {
-		t.Errorf("the incarnation has revision %d, and the catalog had %d before the restart", got, before)
+	// Nothing else is written.
+	if got := c.get(tarn.IncarnationKey).Revision; got != before.Revision+1 {
+		t.Errorf("the incarnation has gone from revision %d to %d", before.Revision, got)
 	}
 }
