@@ -144,6 +144,7 @@ type link struct {
 	Generation uint64   `json:"generation"`
 	Segments   []place  `json:"segments"`
 	Images     []*image `json:"images,omitempty"`
+	Stored     *summary `json:"stored,omitempty"`
 }
 
 var linkFormat = envelope.Format{Tag: "LK", Version: 1}

@@ -19,7 +19,7 @@ import (
 const (
 	// maxParallelRequests is high because a whole cluster may be waiting. A walk makes about 85 for each busy writer.
 	maxParallelRequests = 512
-	maxParallelChains   = 64
+	maxParallelChains   = 256
 	// readTries tells a link that is damaged from a read that went wrong.
 	readTries = 3
 )
@@ -42,6 +42,8 @@ type Found struct {
 	Images []objstore.Object
 	// Unreadable has an error for each link of which no copy is sound. Its chain may go on unseen.
 	Unreadable []error
+
+	summaries map[uint64][]*summary // by their chains' tokens
 }
 
 // Search finds every segment that counted as stored before the call, provided that some link of its
@@ -163,6 +165,7 @@ func (k Kind) spent(listed []objstore.Object, horizon uint64) (objects []string)
 
 func (w Walk) newWalker(probe probe) *walker {
 	r := &walker{Walk: w, probe: probe, requests: semaphore.NewWeighted(maxParallelRequests), fenced: map[string]bool{}, stored: map[string]bool{}}
+	r.found.summaries = map[uint64][]*summary{}
 	for _, object := range w.Listed {
 		if IsFence(object) {
 			r.fenced[object.Name] = true
@@ -228,6 +231,9 @@ func (r *walker) followLink(ctx context.Context, l *listing, name linkName, copi
 		linked = append(linked, content.Segments...)
 		r.mu.Lock()
 		r.images = append(r.images, content.Images...)
+		if content.Stored != nil {
+			r.found.summaries[name.chain.token] = append(r.found.summaries[name.chain.token], content.Stored)
+		}
 		r.mu.Unlock()
 
 		name = name.next(content)

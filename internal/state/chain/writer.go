@@ -61,6 +61,7 @@ type sequence struct {
 	pending      *link
 	wanted       []place  // for the link after that
 	wantedImages []*image // likewise
+	stored       *summary // likewise, or nil
 
 	changed chan struct{} // closed when there are new anchors
 }
@@ -288,7 +289,7 @@ func (s *sequence) coverOrWant(q place) bool {
 // draftLink returns the content of the next link, which is fixed from then on.
 func (s *sequence) draftLink() link {
 	if s.pending == nil {
-		s.pending = &link{Generation: s.nextLink.after, Segments: s.wanted, Images: s.wantedImages}
+		s.pending = &link{Generation: s.nextLink.after, Segments: s.wanted, Images: s.wantedImages, Stored: s.stored}
 		for _, p := range s.wanted {
 			s.pending.Generation = max(s.pending.Generation, p.Generation)
 		}
@@ -297,6 +298,7 @@ func (s *sequence) draftLink() link {
 		}
 		s.wanted = nil
 		s.wantedImages = nil
+		s.stored = nil
 	}
 	return *s.pending
 }

@@ -51,6 +51,9 @@ func (c *Cluster) PutSegment(ctx context.Context, store objstore.Store, name str
 	return uint8(stored), c.stopIfFenced(ctx, err)
 }
 
+// SummarizeSegment spares a later roll-forward the trailer of a segment that PutSegment has stored.
+func (c *Cluster) SummarizeSegment(name string, reach chain.Reach) { c.chain.Summarize(name, reach) }
+
 // stopIfFenced passes on the error of a chain's PUT.
 func (c *Cluster) stopIfFenced(ctx context.Context, err error) error {
 	if errors.Is(err, chain.ErrFenced) {

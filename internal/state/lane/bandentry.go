@@ -274,23 +274,7 @@ func DecodeBandEntry(data []byte) (*BandEntry, error) {
 		return nil, err
 	}
 	r := envelope.NewReader(payload)
-	e := &BandEntry{
-		Kind:     Kind(r.AtMost(int64(KindUpgrade))),
-		Band:     Band(r.AtMost(math.MaxUint32 / BandLanes)),
-		Position: Position(r.AtMost(int64(lastPosition))),
-		TimeMs:   r.Varint(),
-	}
-	e.Term = e.Position - Position(r.AtMost(int64(e.Position)))
-	e.Base = e.Term - Position(r.AtMost(int64(e.Term)))
-	e.Broker = int32(r.AtMost(math.MaxInt32+1) - 1)
-	if e.Base == e.Term || (e.Kind == KindClaim) == (e.Term == e.Position) {
-		r.Fail()
-	}
-	if e.Kind == KindClaim {
-		e.Era = r.Uvarint()
-		e.Segment = string(r.Bytes())
-		e.Copy = uint8(r.AtMost(segment.Copies - 1))
-	}
+	e := readBandHeader(r)
 	for i := range e.parts {
 		e.parts[i] = r.Bytes()
 		var view Entry
@@ -314,6 +298,39 @@ func DecodeBandEntry(data []byte) (*BandEntry, error) {
 		return nil, err
 	}
 	return e, nil
+}
+
+// DecodeBandHeader is DecodeBandEntry for only the fields that come before the lanes' parts. It is far cheaper.
+func DecodeBandHeader(data []byte) (*BandEntry, error) {
+	payload, _, err := bandEntryFormat.OpenVersion(data)
+	if err != nil {
+		return nil, err
+	}
+	r := envelope.NewReader(payload)
+	e := readBandHeader(r)
+	r.Take(r.Len())
+	return e, r.Close()
+}
+
+func readBandHeader(r *envelope.Reader) *BandEntry {
+	e := &BandEntry{
+		Kind:     Kind(r.AtMost(int64(KindUpgrade))),
+		Band:     Band(r.AtMost(math.MaxUint32 / BandLanes)),
+		Position: Position(r.AtMost(int64(lastPosition))),
+		TimeMs:   r.Varint(),
+	}
+	e.Term = e.Position - Position(r.AtMost(int64(e.Position)))
+	e.Base = e.Term - Position(r.AtMost(int64(e.Term)))
+	e.Broker = int32(r.AtMost(math.MaxInt32+1) - 1)
+	if e.Base == e.Term || (e.Kind == KindClaim) == (e.Term == e.Position) {
+		r.Fail()
+	}
+	if e.Kind == KindClaim {
+		e.Era = r.Uvarint()
+		e.Segment = string(r.Bytes())
+		e.Copy = uint8(r.AtMost(segment.Copies - 1))
+	}
+	return e
 }
 
 // DecodeBandEntries decodes catalog items, and checks each against its key.

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -24,13 +25,13 @@ func (b Bucket) put(ctx context.Context, name string, data []byte, checksum uint
 	if twinned {
 		ctx = objstore.Urgent(ctx)
 	}
-	return b.Cluster.PutSegment(ctx, b.Store, name, data, checksum)
+	return claims.PutSegment(ctx, b.Cluster, b.Store, name, data, checksum)
 }
 
 // PutClaims stores a segment that holds only claims, for a sequencer, and returns its name.
-func (b Bucket) PutClaims(ctx context.Context, claims [][]byte) (string, error) {
+func (b Bucket) PutClaims(ctx context.Context, encoded [][]byte) (string, error) {
 	name := b.Cluster.NewSegmentName(true)
-	data := segment.AppendTrailer(nil, claims)
+	data := segment.AppendTrailer(nil, encoded)
 	stored, err := b.put(ctx, name, data, crc32.Checksum(data, castagnoli), true)
 	return segment.CopyName(name, stored), err
 }
