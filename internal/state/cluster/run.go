@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // A node's Cluster belongs to one run of the catalog, which IncarnationKey names. It never takes up
@@ -35,6 +37,9 @@ func (c *Cluster) rejoins(ctx context.Context) bool {
 	earlier := c.process.introducedTo.Load()
 	return earlier != nil && *earlier == c.identity && c.VerifyAddress(ctx) == nil
 }
+
+// IsOfEarlierRun reports whether a revision is from before the run that c joined. Whatever parts wrote it have stopped.
+func (c *Cluster) IsOfEarlierRun(revision catalog.Revision) bool { return revision < c.runBegan }
 
 // keepToOneRun has onRestart called when c's run ends. It fails if c has met two runs already.
 func (c *Cluster) keepToOneRun(onRestart func()) (err error) {
