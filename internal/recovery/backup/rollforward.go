@@ -34,12 +34,13 @@ type roller struct {
 	log     *slog.Logger
 }
 
-// roll is a cluster.RollForward. Whether the catalog has lost a claim or never had it, nobody can tell.
+// roll reports whether it has changed the catalog, which the caller must then record.
+// Whether the catalog has lost a claim or never had it, nobody can tell.
 // To commit it is right in both cases, since its producers have never been told "not written".
-func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.CommitFunc) error {
+func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.CommitFunc) (changed bool, _ error) {
 	anchor, damaged, err := r.readAnchor(ctx, era)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var notes []objstore.Object
 	var search errgroup.Group
@@ -49,7 +50,7 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 	})
 	found, err := claims.FollowByName(ctx, r.cluster, r.store, anchor)
 	if err := cmp.Or(search.Wait(), err); err != nil {
-		return err
+		return false, err
 	}
 	// Damage alone must not call for a restore. If the catalog has lost such a segment's commit, later claims prove it.
 	if len(found.Unreadable) > 0 {
@@ -58,12 +59,12 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 	// The topics are read after the heads, so they show every deletion that has taken a band's entries away.
 	view, err := r.cluster.Catalog().Read(ctx, catalog.Latest, topic.Keys)
 	if err != nil {
-		return err
+		return false, err
 	}
 	topics := topic.ReadableSet(view.Ranges[0])
 	ledgerExtended, err := r.rollNotes(ctx, era, topics, notes, commit)
 	if err != nil {
-		return err
+		return false, err
 	}
 
 	var lacking [][]*lane.BandEntry
@@ -72,24 +73,21 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 		switch {
 		case damaged[band], isDropped(topics, band, head):
 		case sequel.IsProvenBeyond(head):
-			return fmt.Errorf("band %d ends at position %d: %w", band, head.Position, cluster.ErrLacksEntries)
+			return false, fmt.Errorf("band %d ends at position %d: %w", band, head.Position, cluster.ErrLacksEntries)
 		case len(sequel.Entries) > 0:
 			lacking = append(lacking, sequel.Entries)
 		}
 	}
 	r.log.Info("no running node could vouch for the catalog, so it was checked against the newest segments", "bands_behind", len(lacking))
 	if len(lacking) == 0 && !ledgerExtended {
-		return nil
+		return false, nil
 	}
 	err = commitClaims(ctx, lacking, func(ctx context.Context, part catalog.Part) error {
 		// The horizon stands still between two eras, so there is no need to compare it.
 		_, err := commit(ctx, cluster.NoObjects, catalog.Txn{If: append(part.If, topics.Guard()), Then: part.Then})
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return r.record(ctx)
+	return true, err
 }
 
 // readAnchor also returns the bands whose newest entry is damaged. Those serve nothing until a repair.

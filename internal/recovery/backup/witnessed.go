@@ -5,6 +5,7 @@ package backup
 // stopped, and each running broker holds every new era against its own memory. See package witness.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,15 +45,20 @@ const (
 func (r roller) heldAgainst(own *witness.Log, rolled chan<- cluster.Era) cluster.RollForward {
 	return func(ctx context.Context, era cluster.Era, commit cluster.CommitFunc) error {
 		deadline := time.Now().Add(wordPatience)
-		if err := r.roll(ctx, era, commit); err != nil {
-			return err
-		}
-		if err := r.awaitWords(ctx, deadline, commit); err != nil {
-			return err
-		}
-		// These come last, since brokers store them as they leave the catalog's earlier run.
-		stated, err := r.readStatements(ctx, era)
+		changed, err := r.roll(ctx, era, commit)
 		if err != nil {
+			return err
+		}
+		var recording errgroup.Group
+		if changed {
+			recording.Go(func() error { return r.record(ctx) })
+		}
+		var stated []*lane.BandEntry
+		if err = r.awaitWords(ctx, deadline, commit); err == nil {
+			// These come last, since brokers store them as they leave the catalog's earlier run.
+			stated, err = r.readStatements(ctx, era)
+		}
+		if err := cmp.Or(recording.Wait(), err); err != nil {
 			return err
 		}
 		if _, err := requireCommitted(ctx, r.cluster.Catalog(), append(stated, own.Unverified(era+1)...)); err != nil {
