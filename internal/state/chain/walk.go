@@ -18,7 +18,7 @@ import (
 
 const (
 	// maxParallelRequests is high because a whole cluster may be waiting. A walk makes about 85 for each busy writer.
-	maxParallelRequests = 512
+	maxParallelRequests = 1024
 	maxParallelChains   = 256
 	// readTries tells a link that is damaged from a read that went wrong.
 	readTries = 3
