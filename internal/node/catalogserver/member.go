@@ -5,7 +5,7 @@
 // acknowledged. One that comes back with an empty or an old disk has, and
 // cannot tell. So a process never starts etcd on its own evidence. It first
 // makes sure, with the help of the others, that its disk covers everything
-// that it could have promised before. See recovery.go and docs/operate/catalog.md.
+// that it could have promised before. See recovery.go, extend.go and docs/operate/catalog.md.
 //
 // Nor does it trust the bytes on any disk. It verifies a database before etcd
 // opens it (verify.go, vet.go), checks each record that etcd reads (guard.go),

@@ -84,3 +84,26 @@ func TestACompactorThatKeepsLosingTheTurnTakesItEverMoreSeldom(t *testing.T) {
 		}
 	})
 }
+
+func TestNobodyWaitsForAHolderFromBeforeARestartOfTheCatalog(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			holder := s.node(true)
+			stop := s.run(holder)
+			must(0, holder.AwaitChange(s.ctx, s.change(holder.member)))
+			stop()
+			if restarted {
+				s.restart(s.catalog)
+			}
+
+			next := s.node(false)
+			s.run(next)
+			began := time.Now()
+			must(0, next.AwaitChange(s.ctx, s.change(next.member)))
+			if waited := time.Since(began) >= keysPatience; waited == restarted {
+				t.Errorf("restarted: %v, and it waited for %v", restarted, time.Since(began))
+			}
+		})
+	}
+}

@@ -310,6 +310,8 @@ func TestADamagedLinkIsReported(t *testing.T) {
 func TestTheStoredFormsNeverChange(t *testing.T) {
 	own := link{Generation: 0x2b, Segments: []place{{Generation: 0x2a, Number: 7}, {Generation: 0x2b, Number: 0x1f}}}
 	golden.Equal(t, "link.golden", linkFormat.Marshal(own))
+	summarizing := link{Stored: &summary{Numbers: []uint64{6, 5}, Reach: Reach{Era: 9, Positions: map[uint32]uint64{3: 40, 12: 2}}}}
+	golden.Equal(t, "link-summary.golden", linkFormat.Marshal(summarizing))
 	golden.Equal(t, "fence.golden", fence)
 	names := []string{
 		segmentName(0xabc, own.Segments[0], false),
@@ -323,6 +325,7 @@ func FuzzAnyLinkEndsAWalk(f *testing.F) {
 	f.Add([]byte(`{"generation":100,"segments":[{"generation":100,"number":1}]}`))
 	f.Add([]byte(`{"generation":4294967295,"segments":[{"generation":100,"number":18446744073709551615}]}`))
 	f.Add([]byte(`{"generation":100,"images":[null,{"revision":1,"names":["log/a"]}]}`))
+	f.Add([]byte(`{"generation":100,"stored":{"numbers":[1],"reach":{"era":1,"positions":null}}}`))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		s := newScene(t, 1)
 		must(0, s.bucket.Put(t.Context(), identity{birth: 100}.firstLink().copies()[0], linkFormat.Seal(payload)))
