@@ -33,6 +33,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/base/phases"
 	"github.com/tarnhq/tarn/internal/node/certs"
 )
 
@@ -161,10 +162,16 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 	}
 	defer stopPeers()
 
+	start := phases.Start()
+	if err := m.examine(); err != nil {
+		return err
+	}
+	start.End("verify")
 	cluster, err := m.recover(ctx)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	start.End("catch_up")
 
 	m.own = nil
 	m.waiting.Store(new("starting etcd"))
@@ -172,6 +179,7 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 	if err != nil {
 		return err
 	}
+	start.End("load")
 	// From here on the log can grow, so what was read from it is no evidence.
 	m.evidence.Store(nil)
 	if err := etcd.start(m.cfg); err != nil {
@@ -186,6 +194,9 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 	background.Go(func() {
 		if err := m.openToClients(ctx, etcd, m.joinedServing); err != nil {
 			fail(err)
+		} else if etcd.isOpen() {
+			start.End("join")
+			m.log.Info("open to clients", start.Took())
 		}
 	})
 	background.Go(func() { fail(m.scrub(ctx, etcd)) })

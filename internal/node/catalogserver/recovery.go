@@ -141,6 +141,18 @@ func (m *Member) keep(term uint64) error {
 	return nil
 }
 
+// examine reads the member's own disk, unless that is known.
+func (m *Member) examine() error {
+	if m.own != nil {
+		return nil
+	}
+	m.own = m.disk.examine()
+	if m.own.fault != nil {
+		_ = m.noteDamage(m.own.fault) // recovery replaces the disk
+	}
+	return m.finishConfession()
+}
+
 // nextStep asks the others and decides.
 //
 // If they have a leader, the member's own log does not count. The donor
@@ -149,14 +161,8 @@ func (m *Member) keep(term uint64) error {
 // that came before. No vote or acknowledgement that it has forgotten can
 // overturn that majority.
 func (m *Member) nextStep(ctx context.Context) (step, error) {
-	if m.own == nil {
-		m.own = m.disk.examine()
-		if m.own.fault != nil {
-			_ = m.noteDamage(m.own.fault) // the steps below replace the disk
-		}
-		if err := m.finishConfession(); err != nil {
-			return step{}, err
-		}
+	if err := m.examine(); err != nil {
+		return step{}, err
 	}
 	others, silent := m.survey(ctx)
 	// Map order spreads the tries, in case a donor is stuck.

@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -31,7 +32,12 @@ type Run struct {
 func EachRun(ctx context.Context, metrics prometheus.Registerer, log *slog.Logger, live func(Run) error) error {
 	process := new(cluster.Process)
 	for {
-		ended, end := context.WithCancel(context.WithoutCancel(ctx))
+		ended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		endedAt := sync.OnceValue(time.Now)
+		end := func() {
+			endedAt()
+			cancel()
+		}
 		scope := &scopedRegisterer{outer: metrics}
 		err := live(Run{Registerer: scope, End: end, Ended: ended, Process: process})
 		restarted := ended.Err() != nil
@@ -43,7 +49,7 @@ func EachRun(ctx context.Context, metrics prometheus.Registerer, log *slog.Logge
 			return nil
 		}
 		scope.unregisterAll()
-		log.Info("the catalog has restarted; dropping all that was read from it, and joining again")
+		log.Info("the catalog has restarted; dropping all that was read from it, and joining again", "stopping_took", time.Since(endedAt()).Round(time.Millisecond))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/base/phases"
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -37,11 +38,12 @@ type roller struct {
 // roll reports whether it has changed the catalog, which the caller must then record.
 // Whether the catalog has lost a claim or never had it, nobody can tell.
 // To commit it is right in both cases, since its producers have never been told "not written".
-func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.CommitFunc) (changed bool, _ error) {
+func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.CommitFunc, timer *phases.Timer) (changed bool, _ error) {
 	anchor, damaged, err := r.readAnchor(ctx, era)
 	if err != nil {
 		return false, err
 	}
+	timer.End("heads")
 	var notes []objstore.Object
 	var search errgroup.Group
 	search.Go(func() (err error) {
@@ -52,6 +54,7 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 	if err := cmp.Or(search.Wait(), err); err != nil {
 		return false, err
 	}
+	timer.End("search")
 	// Damage alone must not call for a restore. If the catalog has lost such a segment's commit, later claims prove it.
 	if len(found.Unreadable) > 0 {
 		r.log.Warn("cannot read the claims of some segments; going on without them", "error", fmt.Sprintf("%.1000v", errors.Join(found.Unreadable...)))

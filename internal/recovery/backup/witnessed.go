@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/phases"
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
@@ -44,26 +45,33 @@ const (
 // It sends the era to rolled. That and own may be nil.
 func (r roller) heldAgainst(own *witness.Log, rolled chan<- cluster.Era) cluster.RollForward {
 	return func(ctx context.Context, era cluster.Era, commit cluster.CommitFunc) error {
-		deadline := time.Now().Add(wordPatience)
-		changed, err := r.roll(ctx, era, commit)
+		began, timer := time.Now(), phases.Start()
+		changed, err := r.roll(ctx, era, commit, timer)
 		if err != nil {
 			return err
 		}
+		timer.End("commit")
+
 		var recording errgroup.Group
 		if changed {
 			recording.Go(func() error { return r.record(ctx) })
 		}
 		var stated []*lane.BandEntry
-		if err = r.awaitWords(ctx, deadline, commit); err == nil {
+		err = r.awaitWords(ctx, began, commit)
+		timer.End("words")
+		if err == nil {
 			// These come last, since brokers store them as they leave the catalog's earlier run.
 			stated, err = r.readStatements(ctx, era)
 		}
+		timer.End("statements")
 		if err := cmp.Or(recording.Wait(), err); err != nil {
 			return err
 		}
+		timer.End("image")
 		if _, err := requireCommitted(ctx, r.cluster.Catalog(), append(stated, own.Unverified(era+1)...)); err != nil {
 			return err
 		}
+		r.log.Info("rolled the catalog forward", timer.Took())
 		select {
 		case rolled <- era:
 		default:

@@ -2,6 +2,9 @@ package backup
 
 // A roll-forward waits a bounded time for the word of each broker that may know of a lost commit.
 // Announcements cannot say who those are, since a broker withdraws its own as it leaves a run of the catalog.
+//
+// A word takes a broker seconds and many requests to the store, so a short wait would give up on living brokers,
+// and a long one would make every dead broker dear. So a broker first enlists again, as soon as it meets a new run.
 
 import (
 	"context"
@@ -28,7 +31,9 @@ const (
 const (
 	// wordPatience is what a dead broker adds to a roll-forward at most, and only to one.
 	wordPatience = 3 * time.Second
-	wordPoll     = 25 * time.Millisecond
+	// livingPatience is for a broker that has enlisted since the catalog restarted.
+	livingPatience = 10 * time.Second
+	wordPoll       = 25 * time.Millisecond
 )
 
 // A Witness is a broker, with what it has seen committed.
@@ -41,9 +46,11 @@ func (w Witness) key(prefix string) string { return prefix + strconv.Itoa(int(w.
 
 // enlist has roll-forwards wait for w.
 func (w Witness) enlist(ctx context.Context, c *cluster.Cluster) error {
-	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(w.key(listedPrefix), nil)}})
+	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{w.enlisting()}})
 	return err
 }
+
+func (w Witness) enlisting() catalog.Op { return catalog.Put(w.key(listedPrefix), nil) }
 
 // Withdraw is for a broker that is about to exit, so that no roll-forward waits for it.
 func (w Witness) Withdraw(ctx context.Context, c *cluster.Cluster) error {
@@ -75,16 +82,18 @@ func (w Witness) word(c *cluster.Cluster, store objstore.Store) cluster.Word {
 	}
 }
 
-// awaitWords returns once every listed broker has given its word, or at the deadline. It then unlists the silent ones.
-func (r roller) awaitWords(ctx context.Context, deadline time.Time, commit cluster.CommitFunc) error {
+// awaitWords returns once every listed broker has given its word or had its time, counted from began.
+// It then unlists the silent ones.
+func (r roller) awaitWords(ctx context.Context, began time.Time, commit cluster.CommitFunc) error {
 	for {
-		last := !time.Now().Before(deadline)
+		waited := time.Since(began)
 		silent, err := readSilent(ctx, r.cluster.Catalog())
 		if err != nil || len(silent) == 0 {
 			return err
 		}
-		if last {
-			r.log.Warn("some brokers have not said what they saw committed; going on without them", "brokers", len(silent), "first", silent[0])
+		hasTime := func(b silentBroker) bool { return waited < wordPatience || b.lives && waited < livingPatience }
+		if !slices.ContainsFunc(silent, hasTime) {
+			r.log.Warn("some brokers have not said what they saw committed; going on without them", "brokers", len(silent), "first", silent[0].id)
 			return unlist(ctx, silent, commit)
 		}
 		if err := backoff.Sleep(ctx, wordPoll); err != nil {
@@ -93,32 +102,37 @@ func (r roller) awaitWords(ctx context.Context, deadline time.Time, commit clust
 	}
 }
 
-// readSilent returns the ids of the listed brokers that have given no word since the era ended and the catalog last started.
-func readSilent(ctx context.Context, cat catalog.Reader) (ids []string, _ error) {
+// A silentBroker is listed, and has given no word since the era ended and the catalog last started.
+type silentBroker struct {
+	id    string
+	lives bool // it has enlisted since the restart that this roll-forward follows
+}
+
+func readSilent(ctx context.Context, cat catalog.Reader) (silent []silentBroker, _ error) {
 	view, err := cat.Read(ctx, catalog.Latest,
 		catalog.Key(cluster.EraKey), catalog.Key(cluster.IncarnationKey), catalog.Prefix(listedPrefix), catalog.Prefix(heardPrefix))
 	if err != nil {
 		return nil, err
 	}
-	since := max(view.First(0).Revision, view.First(1).Revision)
+	eraBegan, restarted := view.First(0).Revision, view.First(1).Revision
 	heard := map[string]bool{}
 	for _, item := range view.Ranges[3] {
-		heard[strings.TrimPrefix(item.Key, heardPrefix)] = item.Revision > since
+		heard[strings.TrimPrefix(item.Key, heardPrefix)] = item.Revision > max(eraBegan, restarted)
 	}
 	for _, item := range view.Ranges[2] {
 		if id := strings.TrimPrefix(item.Key, listedPrefix); !heard[id] {
-			ids = append(ids, id)
+			silent = append(silent, silentBroker{id: id, lives: eraBegan < restarted && restarted < item.Revision})
 		}
 	}
-	return ids, nil
+	return silent, nil
 }
 
 // unlist keeps dead brokers from delaying the next roll-forward too. One that lives enlists again in the new era.
-func unlist(ctx context.Context, ids []string, commit cluster.CommitFunc) error {
-	for some := range slices.Chunk(ids, maxRolledEntries/2) {
+func unlist(ctx context.Context, silent []silentBroker, commit cluster.CommitFunc) error {
+	for some := range slices.Chunk(silent, maxRolledEntries/2) {
 		var txn catalog.Txn
-		for _, id := range some {
-			txn.Then = append(txn.Then, unlisting(id)...)
+		for _, b := range some {
+			txn.Then = append(txn.Then, unlisting(b.id)...)
 		}
 		if _, err := commit(ctx, cluster.NoObjects, txn); err != nil {
 			return err

@@ -117,6 +117,7 @@ func (c *Cluster) weighEvidence(ctx context.Context) (evidence, doubt, error) {
 		c.stop(err)
 		return e, doubt{}, err
 	}
+	c.giveSignOfLife(ctx, e)
 	var left doubt
 	c.doubts.resolve(func(t *trust) { left = t.weigh(e, returnedFrom) })
 	return e, left, nil

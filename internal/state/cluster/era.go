@@ -97,7 +97,7 @@ type eras struct {
 	rollForward RollForward
 	awaitImage  func(context.Context, catalog.Revision) error
 
-	word atomic.Pointer[Word]
+	speaker atomic.Pointer[speaker]
 
 	news  chan struct{} // an era has begun or ended, or the bucket has moved
 	asked chan struct{} // another node waits for an answer
