@@ -108,6 +108,9 @@ func Dial(cfg EtcdConfig) (*Etcd, error) {
 	e.router = newRouter(ctx, members, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), e.metrics)
 	var wg sync.WaitGroup
 	wg.Go(e.router.run)
+	for _, m := range members {
+		wg.Go(func() { m.keepConnected(ctx) })
+	}
 	e.stop = func() {
 		cancel()
 		wg.Wait()

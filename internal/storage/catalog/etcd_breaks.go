@@ -11,10 +11,15 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 // witnessTimeout is how long a new connection waits for an older one to answer. It is a part of the time for a dial.
 const witnessTimeout = time.Second
+
+// redialRest keeps a proxy that hangs up on every connection from being dialled without a pause.
+const redialRest = 100 * time.Millisecond
 
 // Breaks is what the function of that name returns.
 func (e *Etcd) Breaks() int64 { return e.links.breaks.Load() }
@@ -29,6 +34,18 @@ type links struct {
 func (l *links) admit(ctx context.Context) {
 	if !l.anotherAnswers(ctx) {
 		l.breaks.Add(1)
+	}
+}
+
+// keepConnected dials a member again as soon as its connection ends, until ctx does. gRPC would wait for the next
+// call, which for a follower is seconds away. Members that restart in turn could then all be gone by that time.
+func (m *etcdMember) keepConnected(ctx context.Context) {
+	for backoff.Sleep(ctx, redialRest) == nil {
+		state := m.conn.GetState()
+		if state == connectivity.Idle {
+			m.conn.Connect()
+		}
+		m.conn.WaitForStateChange(ctx, state)
 	}
 }
 

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/connectivity"
 )
@@ -104,4 +106,29 @@ func TestOnlyARestartOfAllMembersIsABreak(t *testing.T) {
 		t.Errorf("a commit from before the restart got %v", err)
 	}
 	wantItems(t, read(t, cat, everything))
+}
+
+// A node that waited for its next probe could find all members restarted by then, and would have to doubt the catalog.
+func TestAMemberIsDialledAgainWithoutACall(t *testing.T) {
+	r := startRelay(t, startEtcd(t).Clients[0].Addr().String())
+	links := new(links)
+	m := must(dialMember(r.Addr().String(), EtcdConfig{}, links))
+	defer m.conn.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var dialling sync.WaitGroup
+	defer dialling.Wait()
+	defer cancel()
+	dialling.Go(func() { m.keepConnected(ctx) })
+
+	for range 3 {
+		select {
+		case conn := <-r.accepted:
+			for state := m.conn.GetState(); state != connectivity.Ready && m.conn.WaitForStateChange(ctx, state); {
+				state = m.conn.GetState()
+			}
+			conn.Close()
+		case <-ctx.Done():
+			t.Fatal("the member was not dialled")
+		}
+	}
 }
