@@ -26,6 +26,8 @@ const (
 	// readingWindow is long enough that pauses once a second never leave it clean.
 	readingWindow = time.Second
 	maxProbeBytes = 4 << 10
+	// stallTick is the mean time between two timers, whose lateness shows how long the process has not run.
+	stallTick = 25 * time.Millisecond
 
 	// takeOverTimeout is a little more than Raft gives a hand-over.
 	takeOverTimeout = 2 * electionMs * time.Millisecond
@@ -53,11 +55,21 @@ func (r recent) worst(now time.Time) (worst time.Duration) {
 	return worst
 }
 
+func (r recent) sum(now time.Time) (sum time.Duration) {
+	for _, s := range r {
+		if now.Sub(s.at) <= readingWindow {
+			sum += s.took
+		}
+	}
+	return sum
+}
+
 // A speedometer holds what a member knows of its own speed and of the others'.
 type speedometer struct {
-	mu    sync.Mutex
-	syncs recent
-	peers map[string]*peerSpeed // those that answer probes, however slowly
+	mu     sync.Mutex
+	syncs  recent
+	stalls recent
+	peers  map[string]*peerSpeed // those that answer probes, however slowly
 }
 
 type peerSpeed struct {
@@ -70,7 +82,7 @@ type peerSpeed struct {
 func (s *speedometer) readings(now time.Time, self string) readings {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	own := reading{Sync: s.syncs.worst(now), Trips: map[string]time.Duration{}}
+	own := reading{Sync: s.syncs.worst(now), Stalled: s.stalls.sum(now), Trips: map[string]time.Duration{}}
 	all := readings{self: own}
 	for name, peer := range s.peers {
 		all[name] = peer.theirs
@@ -86,6 +98,20 @@ func (s *speedometer) synced(now time.Time, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.syncs.add(now, took)
+}
+
+// watchStalls runs until ctx ends.
+func (s *speedometer) watchStalls(ctx context.Context) {
+	for {
+		sleep, began := backoff.Jitter(stallTick), time.Now()
+		if backoff.Sleep(ctx, sleep) != nil {
+			return
+		}
+		now := time.Now()
+		s.mu.Lock()
+		s.stalls.add(now, now.Sub(began)-sleep)
+		s.mu.Unlock()
+	}
 }
 
 // measure times one probe of a member.
@@ -165,6 +191,7 @@ func (m *Member) replaceSlowLeaders(ctx context.Context, etcd *server) {
 	defer m.probes.CloseIdleConnections()
 	var probing sync.WaitGroup
 	defer probing.Wait()
+	probing.Go(func() { m.speed.watchStalls(ctx) })
 	for _, name := range m.names {
 		if name == m.cfg.Name {
 			continue

@@ -15,6 +15,9 @@ const (
 	slowRatio  = 4
 	// Once it is suspected, stillSlowRatio will do, or a hiccup of the others would clear it.
 	stillSlowRatio = 2
+	// From mostlyStalled on, all the time that a member has not run counts against it. No single probe takes
+	// longer than one stall, which others' hiccups can match, but such a leader also falls behind with its work.
+	mostlyStalled = readingWindow / 2
 	// slowFor outlasts the trace that one stall leaves in the readings. A stall of
 	// more than an election timeout needs no judgement.
 	slowFor = readingWindow + electionMs*time.Millisecond + probeEvery
@@ -36,6 +39,8 @@ const (
 type reading struct {
 	// Sync is the time that its log takes to reach the disk.
 	Sync time.Duration `json:"sync_ns"`
+	// Stalled is for how long its process has not run, in all.
+	Stalled time.Duration `json:"stalled_ns"`
 	// Trips has the time that each other member takes to answer a probe. That
 	// covers the network, both processes' CPU, and the other's backlog to apply.
 	Trips map[string]time.Duration `json:"trips_ns"`
@@ -80,7 +85,11 @@ func (r readings) cost(name string, members int) (c commitCost, known bool) {
 		return c, false
 	}
 	slices.Sort(others)
-	return commitCost{ownDisk: 2 * own.Sync, quorum: others[needed-1]}, true
+	c = commitCost{ownDisk: 2 * own.Sync, quorum: others[needed-1]}
+	if own.Stalled >= mostlyStalled {
+		c.quorum = max(c.quorum, own.Stalled)
+	}
+	return c, true
 }
 
 // successor returns a member that would lead ratio times better, or "". It is the first

@@ -14,6 +14,7 @@ import (
 type ailment struct {
 	disk, network time.Duration
 	down          bool
+	stalled       time.Duration // of each second
 }
 
 func measured(names []string, ailments map[string]ailment) readings {
@@ -22,7 +23,7 @@ func measured(names []string, ailments map[string]ailment) readings {
 		if ailments[name].down {
 			continue
 		}
-		own := reading{Sync: 2*time.Millisecond + ailments[name].disk, Trips: map[string]time.Duration{}}
+		own := reading{Sync: 2*time.Millisecond + ailments[name].disk, Stalled: ailments[name].stalled, Trips: map[string]time.Duration{}}
 		for _, other := range names {
 			if other != name && !ailments[other].down {
 				own.Trips[other] = 3*time.Millisecond + ailments[name].network + ailments[other].network
@@ -77,6 +78,22 @@ func TestTheLeadershipMovesOnlyWhereThatHelps(t *testing.T) {
 		moves, leader := playSuccession(c.members, time.Minute, func(time.Duration, string) map[string]ailment { return c.ailments })
 		if leader != c.want || len(moves) > 1 || len(moves) == 1 && moves[0] > 2500*time.Millisecond {
 			t.Errorf("%s: %s leads after moves at %v; want %s", name, leader, moves, c.want)
+		}
+	}
+}
+
+// On noisy machines the others' worst probe of a second is not much quicker than one stall of 80 ms.
+func TestALeaderThatMostlyStallsIsReplacedAmongNoisyMembers(t *testing.T) {
+	noisy := ailment{disk: 10 * time.Millisecond, network: 20 * time.Millisecond, stalled: 100 * time.Millisecond}
+	stalling := ailment{disk: 10 * time.Millisecond, network: 80 * time.Millisecond, stalled: 750 * time.Millisecond}
+	for want, ailments := range map[string]map[string]ailment{
+		"b": {"a": stalling, "b": noisy, "c": noisy},
+		"c": {"a": stalling, "b": {stalled: stalling.stalled}, "c": noisy},
+		"a": {"a": stalling, "b": stalling, "c": stalling},
+	} {
+		moves, leader := playSuccession(threeMembers, time.Minute, func(time.Duration, string) map[string]ailment { return ailments })
+		if leader != want || len(moves) > 1 || len(moves) == 1 && moves[0] > 2500*time.Millisecond {
+			t.Errorf("%s leads after moves at %v; want %s", leader, moves, want)
 		}
 	}
 }
