@@ -21,6 +21,9 @@ import (
 // renewTimeout bounds one try at the write. A leader may be replaced while it is on its way.
 const renewTimeout = 2 * time.Second
 
+// proposalPatience is how long a member that starts waits for etcd's own first entry, before it proposes another.
+const proposalPatience = 500 * time.Millisecond
+
 // defaultIncarnationKey stands for all, since they are renewed together.
 var defaultIncarnationKey = []byte(store.DefaultPrefix + tarn.IncarnationKey)
 
@@ -33,9 +36,7 @@ var defaultIncarnationKey = []byte(store.DefaultPrefix + tarn.IncarnationKey)
 // Raft gives a member that has joined a serving one that write, or a later one. But the first releases
 // wrote none, and nodes refuse a catalog without one. So it writes that of the default prefix if it must.
 func (m *Member) openToClients(ctx context.Context, etcd *server, joinedServing bool) error {
-	select {
-	case <-etcd.ReadyNotify():
-	case <-ctx.Done():
+	if !etcd.awaitCurrent(ctx) {
 		return nil
 	}
 	retry := backoff.Backoff{Min: 20 * time.Millisecond, Max: 400 * time.Millisecond}
@@ -66,6 +67,24 @@ func (m *Member) openToClients(ctx context.Context, etcd *server, joinedServing 
 	}
 	close(etcd.open)
 	return nil
+}
+
+// awaitCurrent returns true once this member has applied an entry that it proposed itself, or false if ctx ends first.
+// etcd proposes one as it starts. But that is lost if no stream to the leader is up yet, and is repeated only after 6.5 s.
+func (s *server) awaitCurrent(ctx context.Context) bool {
+	for {
+		select {
+		case <-s.ReadyNotify():
+			return true
+		case <-ctx.Done():
+			return false
+		case <-time.After(proposalPatience):
+		}
+		isFounded := s.ClusterVersion() != nil
+		if isFounded && s.led() && s.commitBarrier(ctx) == nil {
+			return true
+		}
+	}
 }
 
 // hasRenewed reports whether an incarnation was written after all that this member recovered. No disk had
