@@ -46,7 +46,7 @@ Copies of 473, 661 and 928 MB took 2.0, 3.0 and 6.4 s; the rest is etcd loading 
 from 0.7 s when the database was new to 4.6 s at 289 MB. The worst that we saw was 42 s, at 1.3 GB, while compactions were queueing (see
 [lane-commit-shape.md](lane-commit-shape.md)); plain etcd took 20 s at 1.5 GB in the same run.
 
-Sending only the missing entries would save the copy, at the price of a second path that empty disks could not use. At a third or so of the restart, it is not worth that yet.
+Sending only the missing entries would save the copy, at the price of a second path that empty disks could not use. At a third or so of the restart, it is not worth that yet. [It was, at the peak](restarts-without-a-copy.md).
 
 The real cost is in availability: two members of three cannot recover without the third. No design avoids that, since the third may hold the only copy of a write.
 

@@ -26,7 +26,7 @@ const (
 	// readingWindow is long enough that pauses once a second never leave it clean.
 	readingWindow = time.Second
 	maxProbeBytes = 4 << 10
-	// stallTick is the mean time between two timers, whose lateness shows how long the process has not run.
+	// stallTick is the longest time between two timers, whose lateness shows how long the process has not run.
 	stallTick = 25 * time.Millisecond
 
 	// takeOverTimeout is a little more than Raft gives a hand-over.

@@ -53,6 +53,38 @@ func TestARollForwardWaitsForTheWordOfABrokerThatKnowsOfALoss(t *testing.T) {
 	})
 }
 
+// On a busy fleet, living brokers take longer than wordPatience to stop their parts and join again.
+func TestARollForwardWaitsLongerForABrokerThatHasMetTheNewRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScene(t).newClaimer(0)
+		broker := Witness{Broker: 7, Log: witness.NewLog()}
+		// meetRestart has the broker run, and read the catalog once after a restart.
+		meetRestart := func() {
+			member := must(cluster.Await(c.ctx, cluster.StartConfig{Catalog: c.catalog, Store: c.store, OnRestart: func() {}, Logger: quiet}))
+			must(Open(c.ctx, Config{Catalog: member.Catalog(), Store: c.store, Cluster: member, Witness: broker, Logger: quiet}))
+			must(0, broker.enlist(c.ctx, member))
+			c.restart(c.catalog)
+			if _, err := member.Catalog().Read(c.ctx, catalog.Latest); !errors.Is(err, cluster.ErrRestarted) {
+				t.Fatalf("its old parts got %v", err)
+			}
+		}
+		for _, delay := range []time.Duration{livingPatience - 2*time.Second, time.Minute} {
+			meetRestart()
+			var late sync.WaitGroup
+			late.Go(func() {
+				time.Sleep(delay)
+				_ = c.rejoin(c.catalog, broker)
+			})
+			began := time.Now()
+			must(c.startOn(c.catalog, c.store))
+			if took, want := time.Since(began), min(delay, livingPatience); took < want || took > livingPatience+wordPatience {
+				t.Errorf("with a broker that joins after %v, a start took %v", delay, took)
+			}
+			late.Wait()
+		}
+	})
+}
+
 func TestARollForwardWaitsForABrokerThatIsPausedForLong(t *testing.T) {
 	eachLoss(t, func(c *claimer, lose func(string)) {
 		old, late := c.listedBrokerSeesALoss(lose)
