@@ -45,29 +45,11 @@ const (
 // It sends the era to rolled. That and own may be nil.
 func (r roller) heldAgainst(own *witness.Log, rolled chan<- cluster.Era) cluster.RollForward {
 	return func(ctx context.Context, era cluster.Era, commit cluster.CommitFunc) error {
-		began, timer := time.Now(), phases.Start()
-		changed, err := r.roll(ctx, era, commit, timer)
+		timer := phases.Start()
+		stated, err := r.rollAndHear(ctx, era, commit, timer)
 		if err != nil {
 			return err
 		}
-		timer.End("commit")
-
-		var recording errgroup.Group
-		if changed {
-			recording.Go(func() error { return r.record(ctx) })
-		}
-		var stated []*lane.BandEntry
-		err = r.awaitWords(ctx, began, commit)
-		timer.End("words")
-		if err == nil {
-			// These come last, since brokers store them as they leave the catalog's earlier run.
-			stated, err = r.readStatements(ctx, era)
-		}
-		timer.End("statements")
-		if err := cmp.Or(recording.Wait(), err); err != nil {
-			return err
-		}
-		timer.End("image")
 		if _, err := requireCommitted(ctx, r.cluster.Catalog(), append(stated, own.Unverified(era+1)...)); err != nil {
 			return err
 		}
@@ -78,6 +60,34 @@ func (r roller) heldAgainst(own *witness.Log, rolled chan<- cluster.Era) cluster
 		}
 		return nil
 	}
+}
+
+// rollAndHear rolls forward, and returns the claims of the brokers' statements. Each takes seconds on a large fleet, so they go side by side.
+func (r roller) rollAndHear(ctx context.Context, era cluster.Era, commit cluster.CommitFunc, timer *phases.Timer) ([]*lane.BandEntry, error) {
+	var listening, recording errgroup.Group
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h := hearing{roller: r, era: era, began: time.Now()}
+	listening.Go(func() error { return h.listen(ctx) })
+	changed, err := r.roll(ctx, era, commit, timer)
+	if err != nil {
+		cancel()
+		_ = listening.Wait() // it was cut short
+		return nil, err
+	}
+	timer.End("commit")
+
+	if changed {
+		recording.Go(func() error { return r.record(ctx) })
+	}
+	err = listening.Wait()
+	if err == nil {
+		err = h.conclude(ctx, commit)
+	}
+	timer.End("witnesses")
+	err = cmp.Or(recording.Wait(), err)
+	timer.End("image")
+	return h.stated, err
 }
 
 // readLateStatements holds each of this node's roll-forwards against the statements that land after it.

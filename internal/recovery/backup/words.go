@@ -16,6 +16,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/witness"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -82,24 +83,56 @@ func (w Witness) word(c *cluster.Cluster, store objstore.Store) cluster.Word {
 	}
 }
 
-// awaitWords returns once every listed broker has given its word or had its time, counted from began.
-// It then unlists the silent ones.
-func (r roller) awaitWords(ctx context.Context, began time.Time, commit cluster.CommitFunc) error {
+// A hearing gathers what the brokers say to one roll-forward.
+type hearing struct {
+	roller
+	era   cluster.Era
+	began time.Time
+
+	silent []silentBroker    // that have had their time
+	stated []*lane.BandEntry // from the statements that were stored before the catalog was at readAt
+	readAt catalog.Revision  // zero until those have been read
+}
+
+// listen returns once every listed broker has given its word or had its time, and the statements that came before
+// those words are read. It may be called again. It writes nothing, since a roll-forward must list before it commits.
+func (h *hearing) listen(ctx context.Context) error {
 	for {
-		waited := time.Since(began)
-		silent, err := readSilent(ctx, r.cluster.Catalog())
-		if err != nil || len(silent) == 0 {
+		waited := time.Since(h.began)
+		words, err := readWords(ctx, h.cluster.Catalog())
+		if err != nil {
 			return err
 		}
 		hasTime := func(b silentBroker) bool { return waited < wordPatience || b.lives && waited < livingPatience }
-		if !slices.ContainsFunc(silent, hasTime) {
-			r.log.Warn("some brokers have not said what they saw committed; going on without them", "brokers", len(silent), "first", silent[0].id)
-			return unlist(ctx, silent, commit)
+		if slices.ContainsFunc(words.silent, hasTime) {
+			if err := backoff.Sleep(ctx, wordPoll); err != nil {
+				return err
+			}
+			continue
 		}
-		if err := backoff.Sleep(ctx, wordPoll); err != nil {
-			return err
+		h.silent = words.silent
+		// A silent broker may have stored a statement at any time, as it exited.
+		if h.readAt == 0 || words.newest > h.readAt || len(h.silent) > 0 {
+			h.readAt = words.readAt
+			h.stated, err = h.readStatements(ctx, h.era)
 		}
+		return err
 	}
+}
+
+// conclude hears those that have turned up since listen returned, and unlists the silent ones.
+func (h *hearing) conclude(ctx context.Context, commit cluster.CommitFunc) error {
+	if err := h.listen(ctx); err != nil || len(h.silent) == 0 {
+		return err
+	}
+	h.log.Warn("some brokers have not said what they saw committed; going on without them", "brokers", len(h.silent), "first", h.silent[0].id)
+	return unlist(ctx, h.silent, commit)
+}
+
+// words is what the catalog shows of them.
+type words struct {
+	silent         []silentBroker
+	newest, readAt catalog.Revision
 }
 
 // A silentBroker is listed, and has given no word since the era ended and the catalog last started.
@@ -108,23 +141,25 @@ type silentBroker struct {
 	lives bool // it has enlisted since the restart that this roll-forward follows
 }
 
-func readSilent(ctx context.Context, cat catalog.Reader) (silent []silentBroker, _ error) {
+func readWords(ctx context.Context, cat catalog.Reader) (words, error) {
 	view, err := cat.Read(ctx, catalog.Latest,
 		catalog.Key(cluster.EraKey), catalog.Key(cluster.IncarnationKey), catalog.Prefix(listedPrefix), catalog.Prefix(heardPrefix))
 	if err != nil {
-		return nil, err
+		return words{}, err
 	}
+	found := words{readAt: view.Revision}
 	eraBegan, restarted := view.First(0).Revision, view.First(1).Revision
 	heard := map[string]bool{}
 	for _, item := range view.Ranges[3] {
 		heard[strings.TrimPrefix(item.Key, heardPrefix)] = item.Revision > max(eraBegan, restarted)
+		found.newest = max(found.newest, item.Revision)
 	}
 	for _, item := range view.Ranges[2] {
 		if id := strings.TrimPrefix(item.Key, listedPrefix); !heard[id] {
-			silent = append(silent, silentBroker{id: id, lives: eraBegan < restarted && restarted < item.Revision})
+			found.silent = append(found.silent, silentBroker{id: id, lives: eraBegan < restarted && restarted < item.Revision})
 		}
 	}
-	return silent, nil
+	return found, nil
 }
 
 // unlist keeps dead brokers from delaying the next roll-forward too. One that lives enlists again in the new era.

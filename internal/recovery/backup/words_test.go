@@ -53,6 +53,21 @@ func TestARollForwardWaitsForTheWordOfABrokerThatKnowsOfALoss(t *testing.T) {
 	})
 }
 
+// A roll-forward that takes longer than wordPatience has read the statements by the time that such a broker speaks.
+func TestAHearingReadsTheStatementsAgainAfterALateWord(t *testing.T) {
+	eachLoss(t, func(c *claimer, lose func(string)) {
+		old, late := c.listedBrokerSeesALoss(lose)
+		member := must(cluster.Join(c.ctx, old, c.store))
+		h := hearing{roller: roller{member, c.store, quiet}, era: c.era, began: time.Now()}
+		must(0, h.listen(c.ctx))
+		must(0, late.word(member, c.store)(c.ctx, member.Commit))
+		must(0, h.conclude(c.ctx, member.Commit))
+		if len(h.stated) != 1 || len(h.silent) != 0 {
+			c.t.Errorf("%d claims are stated, and %d brokers silent", len(h.stated), len(h.silent))
+		}
+	})
+}
+
 // On a busy fleet, living brokers take longer than wordPatience to stop their parts and join again.
 func TestARollForwardWaitsLongerForABrokerThatHasMetTheNewRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -106,7 +121,7 @@ func TestAfterACrashARollForwardWaitsOnlyForSilentBrokersAndOnlyOnce(t *testing.
 		must(0, stopped.Withdraw(c.ctx, c.member))
 		const delay = wordPatience / 10
 		quick := must(c.startAheadOf(c.catalog, live, delay))
-		if len(must(readSilent(c.ctx, c.catalog))) != 1 {
+		if len(must(readWords(c.ctx, c.catalog)).silent) != 1 {
 			t.Error("the live broker is off the list, or its word would count for the next roll-forward")
 		}
 		must(c.catalog.Commit(c.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(dead.key(listedPrefix), nil)}}))
@@ -200,7 +215,7 @@ func TestATrailThatHasWhatABrokerSawSealsNothing(t *testing.T) {
 		if left := seen.Unverified(c.era); len(left) != 0 {
 			t.Errorf("%d claims are still unverified", len(left))
 		}
-		if silent := must(readSilent(c.ctx, old)); len(silent) != 1 {
+		if silent := must(readWords(c.ctx, old)).silent; len(silent) != 1 {
 			t.Errorf("the listed brokers are %v", silent)
 		}
 	})
