@@ -31,6 +31,7 @@ func (p *process) hasLogged(key string) bool {
 }
 
 func TestASoundDiskTakesOnlyTheEntriesThatItLacks(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.putPrecious()
@@ -78,6 +79,7 @@ func TestAfterAPowerLossNoSoundDiskIsReplaced(t *testing.T) {
 }
 
 func TestADiskOnWhichDamageWasSeenIsReplacedThoughItPassesItsChecks(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.putPrecious()
@@ -150,6 +152,7 @@ func TestALogIsExtendedOnlyByOneOfTheSameHistory(t *testing.T) {
 
 // Each further incarnation makes every node join again.
 func TestMembersThatStartTogetherWriteOneIncarnation(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	before := c.get(tarn.IncarnationKey)

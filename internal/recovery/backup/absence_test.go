@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -29,12 +30,11 @@ func (s *slowToList) List(ctx context.Context, prefix string) iter.Seq2[objstore
 	if prefix == Folder {
 		s.ofImages.Add(1)
 	}
-	select {
-	case <-time.After(time.Duration(s.delay.Load())):
-		return s.Store.List(ctx, prefix)
-	case <-ctx.Done():
-		return func(yield func(objstore.Object, error) bool) { yield(objstore.Object{}, ctx.Err()) }
+	// Timers that are due at once, in several goroutines of simulated time, crash Go's race detector. Sleep makes none.
+	if err := backoff.Sleep(ctx, time.Duration(s.delay.Load())); err != nil {
+		return func(yield func(objstore.Object, error) bool) { yield(objstore.Object{}, err) }
 	}
+	return s.Store.List(ctx, prefix)
 }
 
 // restart does to a catalog what the bundled one's members do as they start without a leader.

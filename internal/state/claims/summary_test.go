@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // trailerCounter counts the reads of segments that are there.
@@ -60,6 +61,7 @@ func (w chainWriter) advance() {
 }
 
 func TestSummariesSpareTrailersAndChangeNoResult(t *testing.T) {
+	tier.Slow(t)
 	const (
 		busyClaims    = 4 * maxParallelReads
 		perGeneration = 256
