@@ -1,6 +1,8 @@
 package test
 
 import (
+	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"testing"
@@ -12,9 +14,17 @@ import (
 func TestTheManualsJavaProducersHaveRoomForTheirBatches(t *testing.T) {
 	const defaultBatch, defaultBuffer, leastBatches = 16 << 10, 32 << 20, 256
 	raised := 0
-	for page, text := range manual(t) {
+	advice := manual(t)
+	files, err := filepath.Glob(filepath.Join(harness.Root(t), "deploy", "clients", "*.properties"))
+	harness.Must(t, err)
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		harness.Must(t, err)
+		advice[file] = string(text)
+	}
+	for page, text := range advice {
 		setting := func(name string, otherwise int) int {
-			match := regexp.MustCompile(name + `(?:",| =) (\d+)`).FindStringSubmatch(text)
+			match := regexp.MustCompile(name + `(?:",| ?=) ?(\d+)`).FindStringSubmatch(text)
 			if match == nil {
 				return otherwise
 			}
