@@ -17,7 +17,7 @@ import (
 	"github.com/tarnhq/tarn/test/harness"
 )
 
-// A move follows docs/use/migrating.md. It takes its command and its settings from that page.
+// A move follows docs/use/migrating.md. It takes its commands from that page, and its settings from the files that the page names.
 type move struct {
 	t           *testing.T
 	tarn        *harness.Cluster
@@ -49,13 +49,21 @@ func (m *move) block(language, begins string) string {
 		m.t.Fatalf("the guide has no %s that begins with %q", language, begins)
 	}
 	code, _, _ := strings.Cut(begins+rest, "```")
-	addresses := []string{"old-kafka:9092", m.kafka, "http://old-registry:8081", m.oldRegistry, "127.0.0.1:9092", strings.Join(m.tarn.Info().Kafka, ",")}
-	for i := 0; i < len(addresses); i += 2 {
-		if !strings.Contains(string(page), addresses[i]) {
-			m.t.Fatalf("the guide no longer says %s, so its examples would be run against other addresses than the test's", addresses[i])
+	m.requireAddresses(string(page), "old-kafka:9092", "http://old-registry:8081")
+	return m.addressed(code)
+}
+
+func (m *move) requireAddresses(text string, addresses ...string) {
+	for _, address := range addresses {
+		if !strings.Contains(text, address) {
+			m.t.Fatalf("the guide no longer says %s, so its examples would be run against other addresses than the test's", address)
 		}
 	}
-	return strings.NewReplacer(addresses...).Replace(code)
+}
+
+// addressed puts this test's addresses into an example.
+func (m *move) addressed(example string) string {
+	return strings.NewReplacer("old-kafka:9092", m.kafka, "http://old-registry:8081", m.oldRegistry, "127.0.0.1:9092", strings.Join(m.tarn.Info().Kafka, ",")).Replace(example)
 }
 
 // command returns the arguments that the guide gives to one of tarn's commands.
@@ -64,7 +72,9 @@ func (m *move) command(name string) []string { return strings.Fields(m.block("sh
 func (m *move) copySchemas() { m.tarn.Run(m.command("schema")...) }
 
 func (m *move) startMirror() *harness.Daemon {
-	settings := writeFile(m.t, m.block("properties", ""))
+	text := shipped(m.t, "mm2.properties")
+	m.requireAddresses(text, "old-kafka:9092", "127.0.0.1:9092")
+	settings := writeFile(m.t, m.addressed(text))
 	return harness.StartDaemon(m.t, "MirrorMaker", java(m.t, "connect", "org.apache.kafka.connect.mirror.MirrorMaker", settings))
 }
 
@@ -256,7 +266,7 @@ func TestConnectAndStreamsGoOnWhereTheyStoppedOnKafka(t *testing.T) {
 	mirror.Stop(syscall.SIGTERM)
 
 	startWordCount(t, m.tarn.Info().Kafka...)
-	startWorker(t, m.tarn.Info().Kafka)
+	startWorker(t, m.tarn.Info().Kafka, shipped(t, "connect.properties"))
 	sent.send(t, m.tarn.Client(), 1000)
 	p.write(100)
 	sent.awaitCounts(t, follow(t, m.tarn, "counts"))
