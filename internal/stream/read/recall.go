@@ -16,8 +16,10 @@ import (
 const (
 	// recalledEntries is about as many as the catalog keeps of a band.
 	recalledEntries = 256
-	// A consumer that seems further behind than recallAge is replaying. A short window says that only roughly.
-	recallAge = 3 * windowLife
+	// A consumer that seems further behind than recallAge is replaying. A short window says that only roughly,
+	// and one of nothing but retries not at all. So one that lacks at most recallEvents is never taken for a replay.
+	recallAge    = 3 * windowLife
+	recallEvents = 4096
 )
 
 // recall extends the windows that a want is just before.
@@ -30,7 +32,10 @@ func (f *fetch) recall(ctx context.Context) {
 			continue
 		}
 		window := *c.follower.window.Load()
-		if len(window) == 0 || w.Offset >= window[0].Runs[c.slot].First || window.lag(c.slot, w.Offset, now).Age > recallAge {
+		if len(window) == 0 || w.Offset >= window[0].Runs[c.slot].First {
+			continue
+		}
+		if window.end(c.slot)-w.Offset > recallEvents && window.lag(c.slot, w.Offset, now).Age > recallAge {
 			continue
 		}
 		if done := c.follower.band.recall(); !slices.Contains(awaited, done) {

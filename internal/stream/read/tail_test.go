@@ -129,6 +129,26 @@ func TestABrokerThatTakesOverServesTheLastSecondsWithoutPlans(t *testing.T) {
 	})
 }
 
+// A new seat's first commits are slow, and may give few offsets. By them alone its clients would seem minutes behind.
+func TestABrokerWhoseFirstCommitWasSlowServesTheLastSecondsWithoutPlans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segments = 3 * firstWindow
+		s := newScene(t)
+		for range segments {
+			s.write(false, s.allLanes()...)
+		}
+		s.write(true, s.allLanes()...)
+		time.Sleep(2 * time.Second)
+
+		wants := s.wantAll(1)
+		for s.advance(wants) <= segments {
+		}
+		if planned := len(s.reader.plans.plans); planned > 0 {
+			t.Errorf("%d partitions needed plans", planned)
+		}
+	})
+}
+
 // A busy broker's lanes get 3,200 blocks a second here.
 func TestAConsumerThatHasFallenOutOfMemoryCatchesUp(t *testing.T) {
 	for _, behind := range []time.Duration{2 * tailAge, 2 * windowLife} {
