@@ -53,6 +53,8 @@ var requests = sync.Pool{New: func() any {
 	r := &request{produce: &produceCall{done: make(chan struct{}, 1)}}
 	r.produce.Done = r.produced
 	r.produce.Revoked = r.revoked
+	// The intake's limit follows the time of commits. Retries that kept their place in it would shut all others out.
+	r.produce.Comparing = r.ticket.Release
 	return r
 }}
 

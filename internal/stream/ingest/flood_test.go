@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,6 +53,38 @@ func TestAFloodOfOldRetriesHoldsUpNoOtherTopics(t *testing.T) {
 		expect(t, b.produce(event(orders, 0, 1, 0)), 0, nil)
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("another topic's retry took %v", took)
+		}
+	})
+}
+
+func TestARequestSaysOnceThatItOnlyWaitsForTheOriginalsOfItsRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		first := r.start(1, nil)
+		orders := first.create("orders", 2)
+		first.submit(event(orders, 0, 1, 0), event(orders, 1, 1, 0))()
+		b := r.start(2, func(cfg *settings) { cfg.Stream = slowTopic{first.reader, orders.Name} })
+
+		var comparing, done atomic.Int32
+		request := &ingest.Request{Comparing: func() { comparing.Add(1) }, Done: func() { done.Add(1) }}
+		// Requests are used again, as a connection's are.
+		for round := range int32(2) {
+			request.Batches = []ingest.Batch{event(orders, 0, 1, 0), event(orders, 1, 1, 0)}
+			b.writer.Submit(request)
+			time.Sleep(time.Second)
+			if comparing.Load() != round+1 || done.Load() != round {
+				t.Fatalf("while round %d reads: %d calls of Comparing, and %d of Done", round, comparing.Load(), done.Load())
+			}
+			time.Sleep(10 * time.Second)
+			synctest.Wait()
+			expect(t, request.Batches[0], 0, nil)
+		}
+
+		request.Batches = []ingest.Batch{event(orders, 0, 1, 1)}
+		b.writer.Submit(request)
+		time.Sleep(time.Second)
+		if comparing.Load() != 2 || done.Load() != 3 {
+			t.Errorf("after a request without retries: %d calls of Comparing, and %d of Done", comparing.Load(), done.Load())
 		}
 	})
 }
