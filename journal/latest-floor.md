@@ -23,7 +23,7 @@ An older floor stays sound, since within a partition events leave in their key's
 One with a round-robin producer sorts and uploads its current offsets at each refresh, beside rewriting all its rows. That was not measured.
 
 Backups leave out the topic's key, so floors have names that sort by age, and the sweep spares them while no key names one.
-A floor may know events that the table has yet to get again, after a restore or a dropped proposal. A rebuild waits a minute for those, or their keys would be missing meanwhile.
+A floor may know events that the table has yet to get again, after a restore or a dropped proposal. A rebuild waits for those until none has come for a minute, or their keys would be missing meanwhile.
 
 ## What it cannot know
 
@@ -32,3 +32,8 @@ A floor may know events that the table has yet to get again, after a restore or 
   I guessed that the model test would not meet this. Its own two seeds do not, but others do, since its history is a few files. A second test runs four of those, and lets just such rows be missing.
 - **Events that left before they were read,** as before the setting was on. Nothing tells such a topic from one whose keys never moved, so to fail would refuse every compacted topic with a history.
 - **A floor that is deleted together with the topic's key.** Either alone is noticed: the floor is read every fifteenth poll, and written again from the extracts. If a rebuild needs one that is damaged, loads fail and say so.
+
+## A reading by a model
+
+It found that the wait ended after a minute even while events kept coming, which a test then showed. That is fixed. One finding was read and not run, and is open: the time of what has left comes from a file's `MaxCommit`,
+which compaction may lower to the hour of the surviving rows. Another partition's older row could then come back.

@@ -22,7 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// floorPatience is how long a rebuild waits for events that its floor has seen. After that they count as lost.
+// floorPatience is how long a rebuild waits for the next of the events that its floor has seen. After that they count as lost.
 const floorPatience = time.Minute
 
 var (
@@ -50,15 +50,15 @@ func (b *burial) takes(row spot) bool {
 
 // awaits reports whether a rebuild must wait. A floor is made from proposals too, and a restore sets the table back.
 func (v *view) awaits(b *burial) bool {
-	if time.Since(v.awaitedSince) > floorPatience {
-		return false
-	}
+	var missing record.Offset
 	for id, end := range b.Ends {
-		if v.keys.end(int32(id)) < end {
-			return true
-		}
+		missing += max(end-v.keys.end(int32(id)), 0)
 	}
-	return false
+	if v.awaitedSince.IsZero() || missing < v.awaited {
+		v.awaitedSince = time.Now()
+	}
+	v.awaited = missing
+	return missing > 0 && time.Since(v.awaitedSince) <= floorPatience
 }
 
 // planBurial returns nil if no key has changed partitions.

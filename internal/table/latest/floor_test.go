@@ -14,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -156,6 +157,50 @@ func TestARebuildWaitsForTheEventsThatItsFloorHasSeen(t *testing.T) {
 		w.put(far, "stays", 2)
 		w.produce(0)
 		w.expect("the later row", "stays=2")
+	})
+}
+
+func TestARebuildWaitsForAsLongAsTheEventsOfItsFloorKeepComing(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		stop := w.orphan()
+		stop()
+		w.keeper.Store(nil)
+		// As if a restore had set the table back by three events.
+		ahead := floor{Ends: slices.Clone(w.stored().Ends)}
+		ahead.Ends[far] += 3
+		w.Must(w.Store.Put(w.t.Context(), index.FloorFolder(w.x.ID)+"z", floorFormat.Marshal(ahead)))
+		w.loseKey()
+		w.start(w.Catalog, w.Store, 1<<20)
+		for n := range 2 {
+			time.Sleep(floorPatience * 2 / 3)
+			w.put(far, "other", n)
+			w.produce(0)
+		}
+		if _, err := w.loader.Latest(w.t.Context(), w.x.ID); err == nil {
+			w.t.Error("it answers without the key that stays")
+		}
+	})
+}
+
+func TestADeletedKeyStaysAwayThoughTheFloorIsLostWithItsKey(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		stop := w.orphan()
+		stop()
+		for _, object := range w.Store.Objects(index.FloorFolder(w.x.ID)) {
+			w.Must(w.Store.Delete(w.t.Context(), object.Name))
+		}
+		w.loseKey()
+		w.start(w.Catalog, w.Store, 1<<20)
+		time.Sleep(time.Minute)
+		var verdict error
+		for _, file := range w.files() {
+			w.survey(file.Object, func(e *tablefile.Event) {
+				if string(e.Key) == "deleted" {
+					verdict = fmt.Errorf("latest has the deleted key again, with %s", e.Value)
+				}
+			})
+		}
+		knownbug.Shows(w.t, verdict)
 	})
 }
 

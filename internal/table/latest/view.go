@@ -46,7 +46,9 @@ type view struct {
 	held   int64 // its part of Keeper.heldKeys
 	audits int
 
-	awaitedSince time.Time // see awaits
+	// awaited events are still missing, and none has come since awaitedSince. See awaits.
+	awaited      record.Offset
+	awaitedSince time.Time
 }
 
 // progress says that stored has all that the table and its proposals had at a moment.
@@ -143,9 +145,6 @@ func (v *view) catchUp(ctx context.Context) error {
 	if buried != nil {
 		if err := v.apply(ctx, batch, &next); err != nil {
 			return err
-		}
-		if v.awaitedSince.IsZero() {
-			v.awaitedSince = time.Now()
 		}
 		if v.awaits(buried) {
 			return nil
