@@ -97,3 +97,8 @@ All but the last two were found by real Meters in virtual time.
 | `AtMostAThirdIsAvoided…`, `AFlappingBrokerCausesFewMoves`, `ARecoveredBrokerReturnsGradually`, `ARecoveredMachineReturns`, `ASuccessorIsGivenTimeToCatchUp` | In `stream/route`, `WithoutASpareASlowBrokerIsLeftOutForLongerEachTimeAndAThirdAtMost` and `SwapsAreBounded`. In `test/slowparts`, `AStallingSeatLosesItsWorkUntilItRecovers`. A broker returns as a spare, so there are no steps |
 | `LiarsAmong200`, `LiarsAreOutvoted` | `ASequencerThatHidesItsDelayIsOutvoted…`. A mate that hides is a known issue (`AMateThatHidesItsDelayIsFound`) |
 | `ASlowNodeIsAvoidedThoughOutagesKeepComing` | `ASlowSeatIsFoundThoughOutagesKeepComing`, with the same times. See [moves that feed themselves](moves-that-feed-themselves.md) |
+
+## A short wait for CPU at light load
+
+A healthy cluster of three, with logins and the race detector, swapped a seat for 52 ms against 4 at under 1,500 events/s. A burst of its own work is the likely cause; that was not traced.
+Below 1 MB/s, a wait for CPU now counts only from 100 ms. So a seat that is slow by less keeps its place until it has traffic.

@@ -126,6 +126,9 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 		own, limit := seat.Vitals.Delays[signal].LastingMs, limits[signal]
 		usual, known := usualPeak(peers, signal)
 		// Where there are peers, CPU has the stalls in it.
+		if seat.hasExcuse(signal) {
+			continue
+		}
 		if known && (signal == Stalls || limit.behind > 0 && usual >= limit.behind) {
 			continue
 		}
@@ -161,6 +164,7 @@ func judgeNewcomer(seat Report, others []Report) (Finding, outcome) {
 	own := seat.Vitals.Delays[Stalls].LastingMs
 	usual, known := usualPeak(others, Stalls)
 	switch {
+	case seat.hasExcuse(Stalls):
 	case own < sickStallsMs && (seat.Vitals.Limited || seat.Vitals.Full): // its own work makes timers that late
 	case !known && own >= limits[Stalls].alone:
 		return Finding{}, needsWitness
@@ -209,6 +213,12 @@ func judgeShrunkLink(seat Report, others []Report) (_ Finding, slow bool) {
 	return Finding{ID: seat.ID, Signal: Upload, DelayMs: own.HinderedMs, PeersMs: usual}, own.HinderedMs > lowerThird(bounds)
 }
 
+// hasExcuse reports whether a short wait for CPU says nothing of a seat. With little traffic, one burst of its own work
+// sets it apart from its idle peers, and no queue builds up behind it.
+func (r Report) hasExcuse(signal Signal) bool {
+	return (signal == CPU || signal == Stalls) && r.Vitals.LoadKB < lightLoadKB && r.Vitals.Delays[signal].LastingMs < sickStallsMs
+}
+
 // isPresent reports whether a broker's delays show how things are now, for one that is well.
 func (r Report) isPresent() bool {
 	return r.Age <= freshFor && !r.Avoided && (r.Vitals.Working || r.Vitals.Witness)
@@ -238,7 +248,8 @@ func judgeWayToStore(seat Report, seats []Report) (_ Finding, sick bool) {
 // judgeLongStalls finds a seat that is stopped for much of the time while its peers run. A seat's own work does not stop it.
 func judgeLongStalls(seat Report, seats []Report) (_ Finding, sick bool) {
 	own := seat.Vitals.Delays[Stalls].LastingMs
-	if own < leastSickStallsMs || !seat.isPresent() || seat.Vitals.Full {
+	excused := seat.hasExcuse(Stalls) || seat.Vitals.Limited && own < sickStallsMs
+	if own < leastSickStallsMs || excused || !seat.isPresent() || seat.Vitals.Full {
 		return Finding{}, false
 	}
 	usual, known := usualPeak(filter(seats, func(r Report) bool { return r.ID != seat.ID && r.isPresent() }), Stalls)

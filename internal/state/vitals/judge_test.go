@@ -342,6 +342,20 @@ func TestASeatThatKeepsBeingStoppedIsFoundBesideSeatsThatAreOnlyBehind(t *testin
 	})
 }
 
+func TestASeatWithLittleTrafficIsFoundOnlyForALongWaitForCPU(t *testing.T) {
+	t.Parallel()
+	withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
+		f.afflict(condition{loadPercent: 1}, 0, 6)
+		time.Sleep(20 * time.Second)
+		f.afflict(condition{loadPercent: 1, encode: 60 * ms}, 1, 2)
+		time.Sleep(2 * inTime)
+		f.wantNobody(t)
+		f.afflict(condition{loadPercent: 1, encode: 200 * ms}, 1, 2)
+		time.Sleep(inTime)
+		f.wantFound(t, 1, 2, CPU)
+	})
+}
+
 func TestASequencerThatHidesItsDelayIsOutvotedAndOneAccuserConvictsNoOther(t *testing.T) {
 	t.Parallel()
 	withFleet(t, 12, 2, func(t *testing.T, f *fleet) {
