@@ -49,7 +49,7 @@ var quickPass = pass{
 
 // notOutside are the tests that need the stand-in store or Tarn's own catalog, two engines that
 // use the same S3 client as Spark, and long tests of transactions, which ask nothing new of a store.
-var notOutside = regexp.MustCompile(`^Test(Store|EverydayCommands|AnOverride|EnginesReadASecured|SparkLosesALoadedTable|DuckDBWithItsDefaults|TrinoAndFlink|TheDemoSays|NoTransactionIsTorn|TransactionsAreAnswered)`)
+var notOutside = regexp.MustCompile(`^Test(Store|EverydayCommands|AnOverride|EnginesReadASecured|EnginesReadLatestAsAnOrdinaryUser|SparkLosesALoadedTable|DuckDBWithItsDefaults|TrinoAndFlink|TheDemoSays|NoTransactionIsTorn|TransactionsAreAnswered)`)
 
 // allPasses are `make test-all`.
 var allPasses = []pass{
