@@ -1,5 +1,7 @@
 # A compactor that is catching up leaves the transcript alone
 
+**Status:** partly. Such a compactor still leaves the log alone, but events no longer wait for it ([writing-with-claims](writing-with-claims.md)).
+
 ## The problem
 
 After compactors came back from an outage, acknowledgements fell by 40 to 70% every six seconds until the backlog was gone. `tarn_backup_images_total` showed why.

@@ -1,5 +1,7 @@
 # A catalog that stays overloaded
 
+**Status:** stands.
+
 **The problem.** `tenfold`'s counts at 300,000 events/s, on 141 machines with 200 brokers, were on time for 6 s, reached a p99 of 1.3 s by 12 s, and collapsed at 14 s. The cluster had not recovered
 100 s later. All figures of that run are from its logs, and from metrics, profiles and goroutine dumps of ten seconds of the collapsed state. There is no profile of the first 14 s.
 

@@ -1,5 +1,7 @@
 # Nothing moves for the burst of a lost zone's clients
 
+**Status:** stands.
+
 **The problem.** At the peak on separate machines, a zone was cut off for a minute. The deciders then swapped a seat about every 2 s for two minutes, and split 16 cells into 41.
 Their logs showed two causes.
 

@@ -1,5 +1,7 @@
 # A new seat's backlog is no overload
 
+**Status:** stands.
+
 **The problem.** In [the plain run of the peak](where-the-time-goes.md), acknowledgements took up to 19 s after a cell's seat had moved twice. The third seat was on a quiet machine.
 It took 230 MB in two seconds, began backpressure at a commit delay of 0.8 s, and its producers then waited about ten seconds each. It used 16 core-seconds more than usual, and had no twins for the 50 s that were measured.
 

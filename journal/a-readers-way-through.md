@@ -1,5 +1,7 @@
 # A reader's way through
 
+**Status:** a record of a reading.
+
 **The problem.** The rooms of the code were rearranged so that an engineer who knows Kafka could follow an event. Those who
 moved them cannot tell whether that worked.
 

@@ -1,5 +1,7 @@
 # A seat's CPU: small blocks get no entropy coding, and timers get slack
 
+**Status:** stands.
+
 **The problem.** Brokers took 36 cores at the peak, and the aim is 22. A seat at 38,000 events/s, with one record in most batches, took 12.1 µs an event here, and 45 seats took 14.9 on the fleet.
 Each is one profile. Here there was no replay and no table, and the fleet's processors lack AVX-512.
 

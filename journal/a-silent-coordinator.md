@@ -1,5 +1,7 @@
 # Transactions are coordinated by a spare
 
+**Status:** stands.
+
 **The problem.** `TestConnectsSourceIsExactlyOnceThroughKillsAndPauses` failed in 5 of 20 runs on a busy machine, and in 2 of 8 before cells. Connect's task was fenced after the coordinator had been paused, and never came back.
 
 **The first guess was wrong:** that the paused broker now stayed in Metadata for longer. It left after 1.6 to 2.2 s, before cells and with them.

@@ -1,5 +1,7 @@
 # Each compactor has adjacent bands, by a stored plan
 
+**Status:** stands.
+
 ## The problem
 
 At the peak on separate machines (`1a001b96`), 40 compactors read 3.3 times the log, folded 1.65M rows for 1.5M events, and dropped 9 of 64 proposals a second as stale.

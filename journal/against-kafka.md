@@ -1,5 +1,7 @@
 # Giving Kafka its best
 
+**Status:** stands.
+
 ## The problem
 
 Our first comparison had Kafka's brokers at 9,000 events a core-second, 10 s late, with no connector. It was cold and saturated, and

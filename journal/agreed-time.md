@@ -1,5 +1,7 @@
 # Whose clock says what time it is
 
+**Status:** stands.
+
 ## The problem
 
 A broker stamped entries with its own clock, and a compactor held them against its own. A compactor that is a day ahead expires a

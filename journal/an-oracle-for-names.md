@@ -1,5 +1,7 @@
 # Random histories, judged by stock decoders
 
+**Status:** stands.
+
 **The problem.** Each wrong column was found by hand and fixed by itself, and the next round found as many. Tarn's own random histories compared its names with its own idea of a field, so they shared its mistakes.
 
 | Option | Verdict |
@@ -84,7 +86,7 @@ in 9094 a JSON map of numbers had an integer that a double would round, and then
 
 **Two older reproductions that reach no verdict.** Neither showed a wrong answer.
 
-- PyIceberg's sum in a map of lists looks for `price`, and crashes. That client [gets `price_double`](bug-pyiceberg-goes-by-name-in-nested-collections.md) there, with the right sum of 1050.
+- PyIceberg's sum in a map of lists looks for `price`, and crashes. That client [gets `price_double`](bugs/pyiceberg-goes-by-name-in-nested-collections.md) there, with the right sum of 1050.
 - Time travel on a table of 900 fields waits 120 s for a backfill after each of eleven new fields. The rest between rounds doubles, so on busy cores one took 141 s.
   A copy that waits only for the rows reached 645 KB of schemas, and the first snapshot still gave its 100 prices. `price` no longer turns to text, so that scene moves no name.
   `TestASnapshotFromBeforeABackfillKeepsItsSchemaOrExpires` has the case where one moves.

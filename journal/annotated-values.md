@@ -1,5 +1,7 @@
 # Showing what an annotated value means
 
+**Status:** stands.
+
 **Problem.** Inputs rebuilt from other systems' public bug reports showed columns that were right and of no use. Every date and time of a Debezium topic was a bare number.
 Connect's decimals of unknown precision, `VariableScaleDecimal`, `confluent.type.Decimal` and `google.protobuf.Struct` were bytes. Milliseconds and microseconds could share one column.
 A key with a schema was binary, so SQL could not say which row a tombstone deleted.

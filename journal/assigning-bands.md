@@ -1,6 +1,6 @@
 # Which compactor takes which band
 
-> Replaced by [adjacent bands](adjacent-bands.md).
+**Status:** replaced by [adjacent-bands](adjacent-bands.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Attacks on what can destroy the only copy
 
+**Status:** a record of runs.
+
 A repair, an accepted loss, a backfill, a trim and the sweep each replace or delete events. They had been tested with kills and stalls at each write, but not
 with a store whose error is wrong, and not all at once.
 

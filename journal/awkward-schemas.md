@@ -1,5 +1,7 @@
 # Schemas that do not fit a table
 
+**Status:** partly. On an open cluster, too, another topic's schema now types no row ([values-without-a-frame](values-without-a-frame.md)).
+
 ## The problem
 
 The registry refused a schema for `<topic>-value` unless all of it could become columns. So a limit of the table stopped the stream: a recursive

@@ -1,5 +1,7 @@
 # Filling new columns in for old rows
 
+**Status:** partly. The index of leftovers stands. [names-follow-the-decoder](names-follow-the-decoder.md) replaced the rule that a row never loses a cell.
+
 The rule that a row never loses a cell has since been [replaced](names-follow-the-decoder.md).
 
 ## The problem

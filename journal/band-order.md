@@ -1,5 +1,7 @@
 # One commit order for each band
 
+**Status:** partly. The order stands. [lean-entries](lean-entries.md) has since thinned the entries.
+
 ## The problem
 
 Each lane of twenty partitions had its own commit order. At the peak in three zones that is 1,000 lanes, each written 30 times a second: 30,000 keys.

@@ -1,5 +1,7 @@
 # The baseline
 
+**Status:** a record of runs.
+
 **0375df2** (tag `baseline`) is the first commit on which `tarn load --workload larkfield` passed with typed tables.
 
 Its highest rate over two minutes is **675,000 events/s** (scale 0.45), and that is its edge: it kept every promise in two

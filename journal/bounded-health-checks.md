@@ -1,5 +1,7 @@
 # Health checks that cannot hurt
 
+**Status:** partly. [vitals](vitals.md) replaced the rounds of probes. The budgets for hedges and retries stand.
+
 **The problem.** On 200 brokers the peak collapsed, and health checks were the first link. One stall of 0.4 s started an examination, and a node that had once been involved probed until
 *no* node was in doubt. Every probe was 256 KiB to one key, with up to seven hedges. That key's store node ran out of descriptors, its neighbours were struck for passing requests on,
 and slow segments raised more doubts. On one machine, 40 brokers and a store with twice their quiet rate showed it: 6.2 MB/s of PUTs became 124, and the p99 was still 3.9 s 45 s after the last stall.
@@ -23,7 +25,7 @@ With one store node of 20 hung, five nodes avoided up to 20 endpoints each befor
 |---|---|
 | Stop probing when no longer involved, with smaller probes | Tried in a sketch: 8.4 MB/s at worst. But under overload every node is involved, and reports and pings were not bounded at all |
 | At most ten probers | Tried in a sketch. Fifty slow nodes of 200 were not avoided in four seconds |
-| A ration of probes for each node | Tried and undone earlier ([why](bug-probes-keep-a-slow-store-slow.md)). It also grows with the cluster |
+| A ration of probes for each node | Tried and undone earlier ([why](bugs/probes-keep-a-slow-store-slow.md)). It also grows with the cluster |
 | **Judge by real work, infer idle nodes from their machine, and give suspects places** | Chosen |
 
 A round has 5 to 12 places for suspects, 5 for retests, and a panel of 7, which prefers busy nodes. A node probes only while it makes under three such calls a second.
@@ -63,8 +65,8 @@ Twins are not counted: they are bought on purpose, and stop under strain. A stor
 
 | Fault | Fix | By itself |
 |---|---|---|
-| [Brokers left an unevenly late store](bug-brokers-leave-an-unevenly-late-store.md) | A broker waits 1.5 times its slowest recent answer, and three times what its peers needed, up to 12 s | Brokers left in 5 of 5 runs without the first, in 2 of 20 without the second, and in none of 40 with both |
-| [Tables stood when the delay rose again](bug-late-store-stalls-tables.md) | A cut of the window that gained nothing may be judged again | 145 s became under 45 |
+| [Brokers left an unevenly late store](bugs/brokers-leave-an-unevenly-late-store.md) | A broker waits 1.5 times its slowest recent answer, and three times what its peers needed, up to 12 s | Brokers left in 5 of 5 runs without the first, in 2 of 20 without the second, and in none of 40 with both |
+| [Tables stood when the delay rose again](bugs/late-store-stalls-tables.md) | A cut of the window that gained nothing may be judged again | 145 s became under 45 |
 | Tables stood for 10 to 20 minutes when answers took 2 to 8 s at random | A slow call that a timely one overtook does not shrink the window, and the second cut is judged if the first cannot tell | Each alone still left some ranges standing for over ten minutes. With both, under 45 s in all six ranges |
 | A new judge blamed a node for an outage's end | For its first 6 s it excuses delays from 2 s, unless it knows that there was no round | The excused node keeps its place among the third that may be avoided. At first a less slow one took it |
 | A node that was used to a slow store did not notice its peers recover | While it is slow by any standard it asks again, after 10 s without a round, or 60 s below a second | It is avoided within 20 s |

@@ -1,5 +1,7 @@
 # Where the broker's CPU goes
 
+**Status:** partly. Its changes stand. Reading sockets once a flush, which it rejected, was built ([sockets-once-a-flush](sockets-once-a-flush.md)).
+
 A broker cost 10.4 µs an event with 32 cores full. To profile it in that shape on six cores, we gave one broker 110,000
 events/s from 400 producers over 2,000 partitions. The machine was busy, so the figures are shares of one 15 s profile each.
 

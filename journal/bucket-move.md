@@ -1,5 +1,7 @@
 # A copy of the bucket is used only when somebody asks
 
+**Status:** stands.
+
 ## The problem
 
 A node that started while no other answered made its own bucket the cluster's. That is every cold start, so it could not ask

@@ -1,5 +1,7 @@
 # Bugs that the checks found
 
+**Status:** a list, and no decision.
+
 One line for each: what went wrong, what found it, and the test that now fails without the fix.
 
 | Bug | Found by | Test |
@@ -10,7 +12,7 @@ One line for each: what went wrong, what found it, and the test that now fails w
 | A compactor reported a segment as missing that another had folded and swept. It raises that alarm at the second failure, and had counted an outage of the store as the first | Simulation, `no-alarm`, 1 seed of 4,250 | `TestSegmentThatAnotherFoldedAfterAnOutageIsNotReportedMissing` |
 | Compactors that were short of CPU did not catch up. A band's weight was what had been folded in 30 s, so a slower round made it look idle; bands then moved, which cancelled the rounds. The catalog's log showed one weight go 8, 0, 13, 6, 0 MB/s, and 9 million rows were encoded for a backlog of 7.5. A band that is behind can now only get heavier | `tarn chaos` on race-detector nodes, `recovers`, seed 109 | `TestSlowRoundDoesNotMakeItsBandLookIdleAndMove` |
 | With that fixed, the same run still showed no progress for 90 s. Every batch of a backlog began at once on about four cores, so rounds took 100 s, and one round's files had waited so long that the sweep's horizon refused them. A round now starts with two batches, and widens while they are quick | The same | `TestStarvedCompactorFinishesTheOldestFilesFirst` |
-| After a topic was deleted and made again, a broker that had not yet heard gave the old topic's end for the new one: it read the lane afresh, but not the topics | `tarn chaos`, `fresh-topic`, seed 115 | `TestEndOffsetIsNeverThatOfADeletedNamesake` |
+| After a topic was deleted and made again, a broker that had not yet heard gave the old topic's end for the new one: it read the lane afresh, but not the topics | `tarn chaos`, `fresh-topic`, seed 115 | `TestEndOffsetIsNeverThatOfADeletedTopicOfItsName` |
 | A compactor that took over a table during catch-up committed 1 s after the last commit, not 3 s. It judged that commit's age by the snapshot's date, which follows the events. It now goes by the catalog's revision of 3 s ago | Reading the code | `TestTakeoverDuringCatchUpWaitsThreeSeconds` |
 | A Protobuf descriptor with an extension of nothing made the registry's request panic | Fuzzing, after a minute | `FuzzAnyTwoTextsCanBeCompared`, with the input in its `testdata/` |
 | An emptied bucket stayed larger than it need be for a quarter of an hour. The last three backups had been taken during a backlog, and held its entries. They are now taken anew once a cluster is quiet | `make test`, on an overloaded machine | `TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty`, when there is such a backlog |
@@ -54,9 +56,9 @@ Each was then shown by the test that is named, which failed before the fix.
   in the block. That outgrew what an entry may name, so the entry was committed and could never be decoded. A batch now has at most
   2²⁰ records. `TestBatchesThatSwellInABlockCannotSpoilALane`.
 - **A new consumer could be given a deleted namesake's events**, by a broker that had not yet heard of the new topic. A Fetch by name
-  that does not carry on from the last reply now reads the topics afresh. `TestNewConsumerNeverGetsADeletedNamesakesEvents`.
+  that does not carry on from the last reply now reads the topics afresh. `TestNewConsumerNeverGetsEventsOfADeletedTopicOfItsName`.
 - **So could its earliest offset**, if the broker failed to read the topics and the catalog came back just after. A consumer would
-  have skipped the new topic's first events. `TestEarliestOffsetIsNeverThatOfADeletedNamesake`.
+  have skipped the new topic's first events. `TestEarliestOffsetIsNeverThatOfADeletedTopicOfItsName`.
 - **The stand-in store confirmed a repeated DELETE without a sync**, since the first attempt had already removed the file.
   `TestDeleteThatIsSentAgainStillSyncsTheFolder`.
 - **A paced replay could fall behind for ever**, beside two others in its lane, or with large `fetch.min.bytes` or small fetches.
@@ -84,7 +86,7 @@ Each was then shown by the test that is named, which failed before the fix.
 | A fetch session kept up to 100,000 made-up names of 32 KiB, outside every budget, and repeated them in each reply | A user with no rights | `TestSessionCannotHoardPartitionsThatItCannotRead` |
 | FindCoordinator, and the requests that change topics, read the catalog for each name before they checked the right | A user with no rights | `TestForbiddenGroupsAndTopicsCostTheCatalogNothing` |
 | A request of 4 MiB could list four million empty names, and each got an answer. Three at a time took a broker from 0.07 to 1.2 GB, and then to 1.8 | A user with no rights | `TestRequestCannotListMillionsOfEmptyNames` |
-| The catalog's peer port kept a caller that trickled its handshake, because etcd's listener sets a new deadline at each read. Neither port had a bound on connections | A stranger | `TestStrangersNeitherFillNorHoldTheCatalogsPorts` |
-| Only Go's own bounds held for a Kafka handshake: 64 KiB of greeting and 256 KiB of certificates, for each of 2,500 connections from one host | A stranger | `TestStrangersHandshakeIsSmall` |
+| The catalog's peer port kept a caller that trickled its handshake, because etcd's listener sets a new deadline at each read. Neither port had a bound on connections | A stranger | `TestUnauthenticatedClientsNeitherFillNorHoldTheCatalogsPorts` |
+| Only Go's own bounds held for a Kafka handshake: 64 KiB of greeting and 256 KiB of certificates, for each of 2,500 connections from one host | A stranger | `TestAnUnauthenticatedClientsHandshakeIsSmall` |
 | A KIP-848 group gave partitions to members who could not be told of them, so nobody read them | Members with different rights | `TestPatternsPartitionsGoOnlyToMembersThatMayDescribeThem` |
 | The stand-in store's files, with every event and the backups, were open to all users of the machine | A local user | `TestOtherUsersOfTheMachineCannotReadTheStoresFiles` |

@@ -1,5 +1,7 @@
 # A link that has shrunk is told from a load that has grown
 
+**Status:** stands.
+
 **The problem.** The drill `capped` (2 MiB/s each way, four brokers) left the capped broker its seat in five runs of five at up to 7,500 events/s, and `slow-to-store` stayed late for 14 s.
 We had the deciders print every report twice a second, and found three causes.
 

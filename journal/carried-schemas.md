@@ -1,5 +1,7 @@
 # JSON that carries its schema
 
+**Status:** stands.
+
 **The problem.** Debezium's default converter sends `{"schema":…,"payload":…}`. Inference took that for any JSON, so `numeric(10,2)` 12.50 was the string `BOI=`,
 a date was a double of days, and the schema became a tree of lists that each row filled again.
 

@@ -1,5 +1,7 @@
 # The catalog's client sends everything to one member
 
+**Status:** stands.
+
 ## The problem
 
 Writes must resume within 3 s of losing the leader, and a paused follower should cost nothing. etcd's Go client spreads calls over all

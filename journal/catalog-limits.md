@@ -1,5 +1,7 @@
 # Limits on what clients keep in the catalog
 
+**Status:** stands.
+
 **Problem.** One user who could write one topic filled a catalog of 256 MiB with schemas in 25 s, and 67 groups' metadata filled one of
 64 MiB in 14 s. All producing stopped, and deleting was refused too, since each deletion writes a key.
 

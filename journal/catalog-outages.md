@@ -1,5 +1,7 @@
 # What the catalog's faults cost, phase by phase
 
+**Status:** stands.
+
 ## The problem
 
 At the peak a loss of power to all members stopped writes for 55 s. A dead leader made events late for 3 to 8 s, and a restart in turn for 13 s.

@@ -1,5 +1,7 @@
 # A node that comes back trusts no catalog that was put back
 
+**Status:** partly. The incarnation stands. An outside etcd is refused ([outside-etcd](outside-etcd.md)), and a restart now ends a run ([one-run](one-run.md)).
+
 ## The problem
 
 All disks of the catalog are put back while a broker is paused or cut off. The state is newer than any that this broker has seen, so no revision gives it away. Only the bucket does.
@@ -31,7 +33,7 @@ It gave up because silence is also what overload looks like. With 240 nodes, eac
 
 - One more key in each read and one more comparison in each commit. That was not measured.
 - After a restart of all members, or 2 s without an outside etcd, a node serves nothing until the bucket can be listed. If both are down at once, groups stop too.
-- With an outside etcd, a put-back that took under 2 s was noticed only by revisions and stamps. So was one that brought the bundled catalog's processes back with their memory. [Broken connections now tell](bug-a-quick-put-back-passes.md).
+- With an outside etcd, a put-back that took under 2 s was noticed only by revisions and stamps. So was one that brought the bundled catalog's processes back with their memory. [Broken connections now tell](bugs/a-quick-put-back-passes.md).
 - A cluster that is founded under another prefix than the default is treated as on an outside etcd, until the members next start together.
 
 ## Wrong guesses

@@ -1,5 +1,7 @@
 # One recovery root for all tables, read back from the catalog
 
+**Status:** partly. A restored cluster is still read-only until it is accepted. The catalog log ([transcript](transcript.md)) replaced the recovery root, and no offset is given out again.
+
 From format level 2 [the transcript](transcript.md) takes the root's place, and lost offsets are skipped.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A reading of cells, vitals and the compactors' plan
 
+**Status:** a record of a reading.
+
 A language model made this check. It wrote none of the change. **Every item was read, not run.** Lines are those of `f95920c4`.
 It found no path that loses an acknowledged event, or shows one before its commit. Item 2 may double one.
 
@@ -18,7 +20,7 @@ It found no path that loses an acknowledged event, or shows one before its commi
    "No work until it recovers" fails too: a broker with a slow path to the store is a spare again after 15 s, untested (`decide_slow.go:104`). `seat_test.go:69` sets no bound of 5 s.
    Nothing holds `TestASlowNodeIsAvoidedThoughOutagesKeepComing`, or the broker that hides its delay in `TestLiarsAreOutvoted` and `TestLiarsAmong200`. [Vitals](vitals.md) admits those. They need a fix, or a known issue with its test.
 5. **Three defences against overload went, with their tests** (read, not run).
-   - The second lease (`TestALateRenewalTakesABrokerOutUnlessManyAreStarved`). A starved broker that misses a renewal of 2 s now loses its seat to a cold spare, even in a backlog (`internal/stream/route/announcement.go:32`). That was part of the cure for [the collapse](bug-large-cluster-collapses-without-processors.md), whose page still names the deleted tests. The changelog is silent.
+   - The second lease (`TestALateRenewalTakesABrokerOutUnlessManyAreStarved`). A starved broker that misses a renewal of 2 s now loses its seat to a cold spare, even in a backlog (`internal/stream/route/announcement.go:32`). That was part of the cure for [the collapse](second-lease.md), whose page still names the deleted tests. The changelog is silent.
    - Spacing of flushes. With 100 ms in the catalog's queues, the old test wanted 13 flushes in 10 s, and 7 in an overload. `internal/stream/ingest/open_test.go:30` wants 55 to 75 at 450 ms, and 55 to 65 at 2 s. That is up to nine times the load on a drowning catalog, and it tests one broker, not 200. On a store of 300 ms it is 10 segments a second, not 6.7 (`pace_test.go:111`).
    - Moves in steps (`TestARoutineMoveTakesLittleOfTheTrafficAtATime`, `TestStepsKeepTheWritersEven`). Nothing bounds the share of traffic that an evening out moves at once.
 6. **A sequencer that stalls now ends its tenure with claims open** (read, not run; `internal/stream/sequence/stalling.go:77`). That should be as safe as a crash. But only `stalling_test.go:100` aims at it, and it is about delays and terms, with a `Lost` set by hand. Add a producer without idempotence that checks its order.
@@ -66,4 +68,4 @@ It found no path that loses an acknowledged event, or shows one before its commi
 ## Since then
 
 Item 1 is restored, item 3 fixed with a test, and the changelog of item 9 mended. Of item 2, the race of the cut with a first Produce is fixed, with a unit test.
-The rest of item 2 [was a bug](bug-a-swap-doubles-events.md), whose test covers item 6 too. For items 4 and 5, see [moves that feed themselves](moves-that-feed-themselves.md).
+The rest of item 2 [was a bug](slow-brokers-stay-listed.md), whose test covers item 6 too. For items 4 and 5, see [moves that feed themselves](moves-that-feed-themselves.md).

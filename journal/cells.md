@@ -1,5 +1,7 @@
 # Cells replace the planner
 
+**Status:** partly. Cells stand. Moves in steps and the second lease, which it gave up, came back in [moves-that-feed-themselves](moves-that-feed-themselves.md).
+
 **The problem.** At the peak in three zones, `1a001b96` had a p99 of 1,746 ms on hosts that stole CPU. The planner started a new topic wide and narrowed over twenty minutes, so 199 brokers wrote, each
 able to afford four flushes a second. A machine that had lost half its CPU kept its share. After a stall the planner took the catch-up for full writers, "learned" a capacity of 1,622 events/s, and moved every lane.
 Eleven of its loops could move a lane, and several fed each other.

@@ -1,11 +1,13 @@
 # Chains: names that a restore can take
 
+**Status:** stands.
+
 ## The problem
 
 Two known losses rested on something that Tarn could not check.
 
-- [A frozen node](bug-frozen-node-acknowledges-after-a-restore.md) acknowledged events after a restore, if the store's server that dated its PUT was behind. A look after each PUT cured that, and doubled the latency.
-- [A stale listing](bug-a-short-listing-hides-an-old-catalog.md) hid the images and segments that would have given away a catalog that was put back.
+- [A frozen node](bugs/frozen-node-acknowledges-after-a-restore.md) acknowledged events after a restore, if the store's server that dated its PUT was behind. A look after each PUT cured that, and doubled the latency.
+- [A stale listing](bugs/a-short-listing-hides-an-old-catalog.md) hid the images and segments that would have given away a catalog that was put back.
 
 Both come from names that nobody can guess. If a restore can guess a writer's next name, it can take it first, and the writer's `If-None-Match: *` fails. If a check can guess it, it needs no listing.
 

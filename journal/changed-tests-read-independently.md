@@ -1,5 +1,7 @@
 # A reading of changed tests, promises and upgrades
 
+**Status:** a record of a reading.
+
 **A language model made these verdicts.** It wrote none of the changes. It read the changes to existing tests from `726abeee` to `62a62b38`, and three older ones. Only what has a count was run, on four busy cores.
 
 ## Weaker
@@ -53,3 +55,26 @@ Each commit's removed lines were matched against those that the commits before i
 New brokers and compactors serve only at level 6, so only catalog members run beside old ones. Their reports gain two fields, and a member whose donor does not know the new path takes a copy.
 The upgrade from `1a001b9` under load, which restarts the members in turn, passed once at `eb4fedb3`. So did the test of old nodes that wake after it.
 Every flag, metric, alert and variable of Tarn's that the docs of `1a001b96` name is still documented, or in the changelog. That compares names, and no behaviour.
+
+## The renames and moves after `0e9b0423`
+
+This too is a model's reading, by one that wrote none of the changes but the first fix below.
+
+**Method.** String literals, numbers, exported fields with their tags, and test names were listed for both trees and compared. Each function was hashed without its names and strings, and those whose hash changed were read.
+That cannot see one constant put in another's place.
+
+No stored name, tag, metric, flag or route changed. Messages did, and the changelog says so. No line of `costs.tsv` lost its test, though 18 had none before. No moved test is weaker.
+`TestALateConsumersLanesShareEachGet` came to write its segments 1 ms apart. At the first 50 ms it takes 275 and 355 GETs, of 600 allowed.
+`TestOverdueBandsGoToTheLeastLoadedInFewSteps` now sets up by hand the plan that the old deal gave 40 compactors. From the new deal, the same case takes two steps, not one, and meets the limit on bands.
+`latest`'s model no longer lets a row be missing, and keeps its seeds.
+
+| Commit | Finding | Now |
+|---|---|---|
+| `a2ed08bc` | A member served reads without etcd's check of the request, and an unknown sort target made it panic | Fixed: `TestAMalformedReadIsRefusedAndStopsNoMember` |
+| `83f082e8` | A late consumer that asked for half of its partitions at one offset, again and again, starved the rest. They stayed at offset 12 to 14 for 800 fetches | Fixed by `5de12a95`. They reach 200 within 400 fetches |
+| `250d1a7d` | On a full machine, one overdue band anywhere stopped backfill and scrubbing without bound | Fixed by `ae121b71` |
+| `25adbde3` | Below 1 MB/s, a seat that waits under 100 ms for CPU keeps its place | As meant, but promise 109 does not say so |
+
+Three catalog members served 2,487 reads of a sliding window of 5,000 keys, with ten limits and in both directions, through six stops, three kills and two snapshots. None was stale, short or out of order.
+Five late consumers at random offsets, in caches of 1 and 4 MiB, all caught up in order on eight seeds of virtual time.
+`ed5b2dce`, `d9243d2f`, `acc67e7b`, `be57ed39` and `c92fe1fd` were read too, with no finding.

@@ -1,5 +1,7 @@
 # The checks got cheaper, and compactors and catalog stay well short of half the cost
 
+**Status:** stands.
+
 **Problem.** The aim was twice `0abc5be`'s events for a core-second, with [every file read back](read-back.md). Once writes went to few brokers, compactors were the largest cost: side by side in
 the fleet's shape, 14.7 µs an event against 9.9. Reading back was a third of their profile, and nearly half of that was rendering. All figures are from a shared machine.
 

@@ -1,5 +1,7 @@
 # Checking every event without keeping a history
 
+**Status:** stands.
+
 **The problem.** Ten minutes at the peak is 900 million events, each acknowledged once and read at least twice. A recorded
 history at 16 bytes an operation would be over 40 GB, and judging it would take longer than the run.
 

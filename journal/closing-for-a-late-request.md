@@ -1,5 +1,7 @@
 # Closing connections for a request that a proxy may have held back
 
+**Status:** stands.
+
 **The problem.** A proxy can deliver a request after its client gave up, and it then deletes, undoes or feeds something newer. [No request says how old it is](stale-requests.md).
 But its connection is often older than what it harms, and [a check](limits-that-no-server-can-fix.md) thought that closing such connections would go unnoticed.
 

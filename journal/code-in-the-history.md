@@ -1,5 +1,7 @@
 # Code that is in the history, and not in the tree
 
+**Status:** a list, and no decision.
+
 Each commit is the tip of a line of work. Its journal entry has the numbers.
 
 | Commit | What it is |
@@ -31,6 +33,8 @@ Each commit is the tip of a line of work. Its journal entry has the numbers.
 | `3fde611a` | kafka: read a producer that is at its ceiling without waiting for a turn |
 | `f02aa51d` | bench: a model of one cell's waits, and a burst of retries |
 | `e2c0e3b7` | sim: a spell of an overloaded catalog |
+| `3351c862` | read: give preloads their own room for GETs |
+| `6d0a1821` | bench: a model of the peak's compactors on shared processors, in virtual time |
 
 The first, restarts of the catalog's members without a copy, [has since been finished](catalog-outages.md).
 The third paces a consumer whose commits queue up, which halved its replay.

@@ -1,5 +1,7 @@
 # A field's name is only on a column that has all its values
 
+**Status:** partly. The rule stands. [names-follow-the-decoder](names-follow-the-decoder.md) changed how a name is resolved.
+
 ## The problem
 
 After an accepted change from integer to number, `sum(price)` of 5 and 5.5 was 5, with no error. Iceberg cannot convert old files, so the doubles went to
@@ -10,7 +12,7 @@ and left `id` null in a new table whose subject had an old version of another ty
 
 | Option | Outcome |
 |---|---|
-| Let the first events decide who has the name | Built earlier, and undone: see [that entry](bug-an-unused-version-takes-a-column.md). It helps only a new table |
+| Let the first events decide who has the name | Built earlier, and undone: see [that entry](bugs/an-unused-version-takes-a-column.md). It helps only a new table |
 | Rename the column in the layout and the files | Argued. A shape renders a JSON member by its column's name, so every row would need a new shape |
 | Publish a default as Iceberg's `initial-default` | Argued, not built. It would spare that backfill. But format version 2 does not have it, so an engine may ignore it and give nulls; and a merge writes the new column as nulls, which hides the default |
 | **Keep the files' names, and give engines others** | Chosen. DuckDB, PyIceberg and Spark go by field id, filters and members of structs included. Trino and Flink were not tried |
@@ -66,5 +68,5 @@ Random histories, held against stock decoders in `live`, in `tables`, after each
 
 ## Still open
 
-- A stream that is behind takes the files from before a backfill under today's names: see [what was tried](bug-names-and-files-of-two-moments.md).
+- A stream that is behind takes the files from before a backfill under today's names: see [what was tried](whole-history.md).
 - A Protobuf enum's number that was folded before any version named it stays digits, and a renamed symbol keeps its old name in old rows. Mending those would rewrite a table for each new symbol.

@@ -1,11 +1,13 @@
 # A group can choose quick commits
 
+**Status:** stands.
+
 **The problem.** A commit takes a PUT, so a consumer that waits for each got 9 a second, where Kafka gives 900. Default KafkaJS was up to 13 s late, and Java's `commitSync` after each poll read 4,100 events a second.
 
 | Option | Outcome |
 |---|---|
 | Confirm every step by the catalog | A trial gave 177 commits a second, and lost 2 of 300 when the coordinator died with the catalog. Nothing confirmed may be lost by default |
-| Do so for the clients that are known to wait | [Built once, and withdrawn](bug-last-commits-of-kafkajs-and-kafka-go.md) for the same reason |
+| Do so for the clients that are known to wait | [Built once, and withdrawn](bugs/last-commits-of-kafkajs-and-kafka-go.md) for the same reason |
 | **A setting of the group, with a default for the cluster** | Chosen |
 
 ## The rule

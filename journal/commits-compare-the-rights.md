@@ -1,6 +1,8 @@
 # A commit of events compares the rights
 
-**The problem.** A batch's right was [last checked after its upload](bug-a-slow-upload-outlasts-a-revocation.md). A transaction that stalled could then store it 8 s after a revocation, where promise 58 says five.
+**Status:** stands.
+
+**The problem.** A batch's right was [last checked after its upload](bugs/a-slow-upload-outlasts-a-revocation.md). A transaction that stalled could then store it 8 s after a revocation, where promise 58 says five.
 
 **How we knew.** A test that was expected to fail stalled the catalog for 7 s.
 

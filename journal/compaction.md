@@ -1,5 +1,7 @@
 # Compaction from the one copy
 
+**Status:** stands.
+
 **Problem.** Connect, MirrorMaker 2 and Streams stopped at `cleanup.policy=compact`. The table's files are the stream's only copy, so a row that is dropped by mistake cannot be rebuilt.
 
 ## Options

@@ -1,5 +1,7 @@
 # How one broker shows the whole cluster
 
+**Status:** stands.
+
 **Problem.** The console's plots are of the whole cluster, and any of 200 brokers may serve them. There is no leader to gather
 figures, the catalog has a budget of 3,000 transactions a second, and an idle cluster should spend none of it. Somebody who opens the
 page during an incident wants the last few minutes, and wants to know of a node that is already dead.

@@ -1,5 +1,7 @@
 # A process for each of the console's queries
 
+**Status:** partly. The process for each query stands. The sandbox that it lacked came with [sql-in-a-box](sql-in-a-box.md).
+
 **Problem.** The console's SQL comes from people who have no account on the machine, and who must not see each other's data.
 
 **One DuckDB for each user, in the server,** would keep fetched columns between queries. But DuckDB's memory limit is not a bound on its

@@ -1,5 +1,7 @@
 # Eight brokers racing for every lane
 
+**Status:** replaced by [sequencer](sequencer.md) and [writing-with-claims](writing-with-claims.md). Brokers neither race for a lane nor relay batches.
+
 ## The problem
 
 In `spray`, producers ignore Metadata, so every broker writes every lane. At a twentieth of the scale it passed (p99

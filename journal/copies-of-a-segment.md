@@ -1,5 +1,7 @@
 # Each twin and hedge of a segment takes another name, and they stop when the link is full
 
+**Status:** stands.
+
 ## A store node that hangs
 
 **The problem.** A name decides which store node holds an object. Twins and hedges had the first attempt's name, so with one node of 20 hung, every twentieth segment hung with all its

@@ -1,5 +1,7 @@
 # What the first fixes of level 5 cost the main job
 
+**Status:** a record of runs.
+
 Several fixes add work to the main path: a claim says how far its band is committed, rights are read again, a stored block is summed twice, and a waiting fetch copies its events. Their entries say what each costs by reasoning. This is all of them together; none was timed alone.
 
 `bench/shape --zones` ran on `8a7b0f77` and on `f249063e` in turn, on an idle machine of 32 cores. That is Larkfield's traffic at 120,000 events a second, with its hot keys, on 15 brokers in three zones. Every answer was checked, and no run had a violation.

@@ -1,5 +1,7 @@
 # Tables that are too much work
 
+**Status:** stands.
+
 ## The problem
 
 At 0abc5be, 20,000 Avro values of ten bytes, each an array of two million nulls, froze every table of their band: a value could add two million
@@ -22,7 +24,7 @@ A value gets 64 entries for each byte. The writer counts bytes and entries, and 
 A job that passes its share of 48 million excess entries (those beyond four a byte) is dropped from the round at once. One that has only many bytes keeps its files and starts no
 further batch. Either gets a loop of its own, which is the same code with one table, since a round begins from the catalog anyway.
 
-On a starved compactor that count takes too long to use up, so [excess work is timed too](bug-costly-table-on-a-starved-compactor.md).
+On a starved compactor that count takes too long to use up, so [excess work is timed too](bugs/costly-table-on-a-starved-compactor.md).
 
 Costly tables have memory of their own. Inside the folder's semaphore, which serves in turn, a bystander would wait for a batch that takes seconds.
 Until a table is found out, its files take more memory than was reserved. So only two files may be swollen at once, and a third is costly there and then.

@@ -1,5 +1,7 @@
 # How to count the grace period
 
+**Status:** partly. Generations stand. Brokers now keep them going while no compactor runs ([segment-life](segment-life.md)).
+
 ## The problem
 
 An engine never says that it has finished, so an object must stay for the grace period after the last answer that could have

@@ -1,5 +1,7 @@
 # Each test has CPUs of its own
 
+**Status:** stands.
+
 **The problem.** CI refused four of eight submissions. The queue admitted a test by its average cores, and it could then burst on any of them,
 beside builds and installers that the queue did not count. So a test's verdict depended on its neighbours.
 

@@ -1,5 +1,7 @@
 # Damage as a fault
 
+**Status:** stands.
+
 ## The problem
 
 Outside tests found that flipped bits did what no crash could. None of our random faults changed a stored byte.

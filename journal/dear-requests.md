@@ -1,5 +1,7 @@
 # Small requests with dear answers: count the work, and take turns
 
+**Status:** stands.
+
 ## The problem
 
 We searched for work that a request's bytes do not bound. Times are CPU time on a busy machine. "Stopped" means that the trial was

@@ -1,5 +1,7 @@
 # DuckDB with a slow clock fails, and keeps its time travel
 
+**Status:** stands.
+
 **The problem.** From 1.5 on, a plain query of DuckDB reads a table as of its transaction's start, by its own clock. On a machine that was a minute slow, `tables` was a minute old, with no error.
 
 **What its source allows.** A plain query at a clock of T, one in a transaction that began at T, and `AT (TIMESTAMP => T)` send the same request, and pass T to the same function of the answer, `GetSnapshotByTimestamp`.
@@ -18,6 +20,6 @@ So a slow clock cannot be given the right rows while time travel works, but it c
 **Cost.** Nothing tells a slow clock from a long transaction. One that first reads a table more than ten seconds after a commit which it does not see now fails too, though its answer was right.
 The error names `SET iceberg_use_metadata_log = false`, which brings that back. A clock that is slow by under ten seconds still lags by as much.
 
-The file is a local path, since DuckDB [would ask Amazon](bug-duckdb-turns-to-amazon.md) for one in the bucket.
+The file is a local path, since DuckDB [would ask Amazon](bugs/duckdb-turns-to-amazon.md) for one in the bucket.
 
 **Tests.** `TestDuckDBWithASlowClockReadsTheNewestSnapshotOrFails`, with 1.5.5. Earlier releases of 1.5 get the same answer, and were not run.

@@ -1,5 +1,7 @@
 # A late file gets an early commit
 
+**Status:** stands.
+
 ## The problem
 
 At the peak on separate machines (`726abeee`, one run, hosts that took a median of 5%) tables lagged by 8 to 10 s, with peaks of 12 to 13. Means, in seconds:

@@ -1,5 +1,7 @@
 # Getting table files to an embedded DuckDB
 
+**Status:** partly. Fetching only columns stands. [skipping-in-sql](skipping-in-sql.md) fetches less still.
+
 ## The problem
 
 The DuckDB that can be linked into a Go program reads local Parquet, but has no extension for Iceberg or S3, and `tarn sql` may not

@@ -1,5 +1,7 @@
 # Rows are still encoded twice, and folded files are only a little lighter
 
+**Status:** stands.
+
 **Problem.** A compactor took 14 µs an event at the peak, and the aim was 10, and then 7. A merge decodes and encodes every row again. Bytes kept and SQL could get 5% worse, and the guard no weaker.
 **The aim is missed.** The only way that comes near it breaks those bounds, and makes the replay of one partition far dearer. With this entry's choice and [adjacent bands](assigning-bands.md), a run at the peak took 13.4 µs.
 

@@ -1,11 +1,13 @@
 # An engine gives the right answer or an error
 
+**Status:** stands.
+
 **The problem.** Five ways in which a stock engine, on its defaults, answered wrongly or failed on a sound table. The server cannot change an engine, but each
 names itself in its requests, so one rule covers them: *give each client only what it reads correctly, and refuse the rest with a message that names the cure.*
 
 ## Spark's cache
 
-[It hid new events for ever](bug-spark-cache-hides-new-events.md), and that entry concluded that no honest error was to be had. It was wrong, because its one attempt planned *the present*.
+[It hid new events for ever](bugs/spark-cache-hides-new-events.md), and that entry concluded that no honest error was to be had. It was wrong, because its one attempt planned *the present*.
 
 | Option | Result |
 |---|---|

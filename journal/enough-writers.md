@@ -1,5 +1,7 @@
 # Enough writers, in time
 
+**Status:** replaced by [cells](cells.md).
+
 ## The problem
 
 On 200 brokers the main load never got beyond 14 writers. The planner counted what got in, so [a writer](few-writers.md) that was held back below `--writer-events` never called for help.

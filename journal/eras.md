@@ -1,5 +1,7 @@
 # Eras, and rolling forward
 
+**Status:** partly. Eras stand. What served an outside etcd is gone ([one-run](one-run.md)), and [rolling-forward-by-summaries](rolling-forward-by-summaries.md) reads fewer trailers.
+
 ## The problem
 
 A catalog that was put back used to be found out by the newest image, since every acknowledged event was in one. Now the events since that image are only in claims.
@@ -52,5 +54,5 @@ In virtual time, of 240 nodes that start at once one rolls forward, and one agai
 
 ## Why a stall of an outside etcd still ends the era
 
-[Breaks](bug-a-quick-put-back-passes.md) now show every restart, so silence could count only after 30 s, as with the bundled catalog. Behind a gRPC proxy, though, silence is the only sign, and that would trade some seconds for lost events.
+[Breaks](bugs/a-quick-put-back-passes.md) now show every restart, so silence could count only after 30 s, as with the bundled catalog. Behind a gRPC proxy, though, silence is the only sign, and that would trade some seconds for lost events.
 A long lease whose time has kept running might show that etcd has not restarted. That rests on how each version restores leases, and was not built.

@@ -1,5 +1,7 @@
 # Erasure and `latest`, tried from outside
 
+**Status:** a record of runs.
+
 This is a model's check, by one that had written neither feature. It went by the manual, on real processes.
 
 ## What ran

@@ -1,5 +1,7 @@
 # Whether to render every row back
 
+**Status:** partly. Every row is still rendered back, but when its file is read back ([read-back](read-back.md)).
+
 ## The problem
 
 A row keeps no raw value if its shape gives back the same bytes. We made sure of that in the plainest way: render every

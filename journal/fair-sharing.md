@@ -1,5 +1,7 @@
 # A broker waits for what it will allocate, sheds what is kept, and serves tenants in turn
 
+**Status:** stands.
+
 ## The problem
 
 `--memory-mib` bounded frames and replies to Fetch, and little else. With a bound of 2,560 MiB, three of seven attacks of `internal/lab/attack` took a broker

@@ -1,5 +1,7 @@
 # Commits cost a cluster a fixed amount
 
+**Status:** stands.
+
 **The problem.** Every broker coordinated groups, and a busy one made 20 PUTs a second. By calculation, 20,000 consumers that commit every five seconds on 200 brokers made 2,900 PUTs a second, and as many transactions.
 
 ## Who coordinates

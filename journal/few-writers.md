@@ -1,5 +1,7 @@
 # Sending writes to as many brokers as the load needs
 
+**Status:** partly. Writers and spares stand. [cells](cells.md) replaced the planner that chose them.
+
 ## The problem
 
 At `0abc5be` all 200 brokers wrote, each 7,500 events/s. A producer's request then held two or three events. Profiles put two thirds of a broker's CPU

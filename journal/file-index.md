@@ -1,5 +1,7 @@
 # The shape of the file index
 
+**Status:** stands.
+
 ## The problem
 
 After seven days of Larkfield's traffic, `app_events` has some 70,000 files, and the index needs an offset range for each of their 320

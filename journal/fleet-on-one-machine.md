@@ -1,5 +1,7 @@
 # The whole fleet on one machine
 
+**Status:** a record of runs.
+
 **The problem.** Fixes that each passed on a few nodes brought down 240. `make test-fleet` runs 200 brokers, 40 compactors, 20 store nodes, 20,000 partitions and 600 producers in three zones, on 32 cores.
 **It still fails.** The tests have their first rates and links again, and [the last section](#with-claims-and-bands) says how far they are missed. The sections before it are about the write path without claims, for which the tests had been eased.
 

@@ -1,5 +1,7 @@
 # An allowance of PUTs sets the pace of flushes, and buys twins first
 
+**Status:** partly. The allowance stands, with the rates of [open-flushes](open-flushes.md) and [the-waits-of-a-calm-second](the-waits-of-a-calm-second.md).
+
 ## The problem
 
 At `0abc5be` an event waited 254 ms at the median and 482 ms at p99, and 200 brokers' flush timers cost $14,000 a month. About 95 ms of the

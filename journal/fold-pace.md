@@ -1,5 +1,7 @@
 # How often to fold, and when to commit
 
+**Status:** partly. The rounds stand. [early-commits](early-commits.md) and [resting-tables](resting-tables.md) changed when some tables are folded and committed.
+
 ## The problem
 
 A table may commit once in 3 s, and should lag by less than 10 s. Lag is the wait for a round, the round, the wait for a commit, and the

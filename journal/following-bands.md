@@ -1,5 +1,7 @@
 # How consumers' brokers follow a band
 
+**Status:** stands.
+
 ## The problem
 
 Every entry of a band is an entry of its sixteen lanes. Followed lane by lane, it would be decoded sixteen times, kept sixteen times at some 600 bytes, and wake every fetch of the band.

@@ -1,5 +1,7 @@
 # Changing formats on a running cluster
 
+**Status:** partly. The level in the identity stands. [one-format-level](one-format-level.md) replaced the rolling upgrade.
+
 The rolling upgrade that is described here has been replaced: see [one-format-level.md](one-format-level.md).
 
 ## The problem

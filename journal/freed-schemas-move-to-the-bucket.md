@@ -1,7 +1,9 @@
 # A freed schema moves to the bucket
 
+**Status:** stands.
+
 **The problem.** `tarn limits free-schemas` deleted the schemas that no event named. Five fixes made it read every table file and every lane, twice, and it still lost one:
-a producer that has an id can send it [just after the last look](bug-free-schemas-misses-events-sent-meanwhile.md). No scan can close that gap. The command only needs the catalog's room, and the bucket has plenty.
+a producer that has an id can send it [just after the last look](bugs/free-schemas-misses-events-sent-meanwhile.md). No scan can close that gap. The command only needs the catalog's room, and the bucket has plenty.
 
 | Option | Verdict |
 |---|---|

@@ -1,5 +1,7 @@
 # The generator's CPU, and the store's and the catalog's
 
+**Status:** stands.
+
 **The problem.** The peak on 32 cores leaves 21 µs an event for everything, and `tarn load` took 10, the catalog 2.8 and the
 stand-in store 1.8 ([benchmarks.md](runs-one-machine.md)). We aimed at 3.5 µs for the generator and 1 for the store, with the
 same requests, bytes and checks. **Both aims were missed.**

@@ -1,6 +1,8 @@
 # One wait for the bucket, for all partitions
 
-**The problem.** A commit whose loss could make a group skip events [waits for the bucket](bug-commits-lost-with-the-catalog.md): a partition's first, and one that goes back.
+**Status:** partly. One wait still covers the first commits in a topic. The floor for seeks is gone ([seeks-always-wait](seeks-always-wait.md)), and routine commits are stored too ([offset-records](offset-records.md)).
+
+**The problem.** A commit whose loss could make a group skip events [waits for the bucket](bugs/commits-lost-with-the-catalog.md): a partition's first, and one that goes back.
 That is about a quarter of a second. KafkaJS commits each seek by itself and waits for the answer, so no two of them shared a wait.
 
 **How we knew.** `admin.setOffsets` of 200 partitions took 53 s, against 8.6 s on Kafka. With one SIGTERM to each broker meanwhile, it resolved with 108 of 200 set: a stopping broker waited 20 s for it, and KafkaJS

@@ -1,5 +1,7 @@
 # How committed offsets are stored
 
+**Status:** stands.
+
 ## The problem
 
 Two groups commit 20,000 partitions every second. With a key for each partition that is 40,000 keys a second, and the

@@ -1,5 +1,7 @@
 # Stopping a paused coordinator from overwriting newer offsets
 
+**Status:** partly. Comparing the head stands. [stale-requests](stale-requests.md) replaced the marks and challenges on connections.
+
 ## The problem
 
 Any broker may believe that it coordinates a group, and one may be paused anywhere. Comparing the generation is not

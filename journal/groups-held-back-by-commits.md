@@ -1,5 +1,7 @@
 # Telling which groups their commits hold back
 
+**Status:** stands.
+
 **The problem.** On the default durability a consumer that waits for its commits falls behind, with no error anywhere. Users had to guess the cause.
 
 | Sign | Also true of |

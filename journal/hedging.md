@@ -1,5 +1,7 @@
 # When to hedge a request to the object store
 
+**Status:** partly. The policy stands. Hedges of a segment take other names ([copies-of-a-segment](copies-of-a-segment.md)), and have a budget ([bounded-health-checks](bounded-health-checks.md)).
+
 ## The problem
 
 A broker commits segments in order, so a slow PUT delays every segment behind it. On the `standard` store 2% of requests

@@ -1,5 +1,7 @@
 # Holes: counted by cause, and never sent as an empty batch
 
+**Status:** stands.
+
 ## The problem
 
 Every offset was a row, in at least eight places that did not say so. So a lost object stopped its lane or its consumers for ever, and a restore

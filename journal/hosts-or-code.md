@@ -1,5 +1,7 @@
 # Did the tables get dearer, or the hosts slower?
 
+**Status:** a record of runs.
+
 ## The problem
 
 Two runs with [200 brokers](runs-fleet.md), on different machines, differed by more than noise. From `18e663c` to `3b839bd` compactors went from 9.8 to 14.8 cores, brokers from

@@ -1,5 +1,7 @@
 # Keeping Iceberg's metadata flat as a table ages
 
+**Status:** partly. Manifests still follow the hours. [planning-by-event-time](planning-by-event-time.md) has since let a filter on the time of events skip them.
+
 ## The problem
 
 A busy table has a commit every few seconds and 200,000 files after a week. Iceberg rewrites metadata.json and the manifest list

@@ -1,5 +1,7 @@
 # What an idle broker does
 
+**Status:** stands.
+
 ## The problem
 
 Two hundred brokers should each use under 1% of a core and 150 MiB when idle. On a busy machine they used 1.2 to 1.8%. On a quiet one the CPU was

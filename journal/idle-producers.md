@@ -1,5 +1,7 @@
 # Forgetting idle producers without breaking deduplication
 
+**Status:** stands.
+
 ## The problem
 
 A retry must get its original offset for a day, through any broker. Producers restart all the time, so a day is some

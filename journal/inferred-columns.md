@@ -1,5 +1,7 @@
 # How plain JSON gets its columns
 
+**Status:** stands.
+
 ## The problem
 
 Without a registered schema a table had one binary column, and `_kafka_value->>'total'` gave null. Inference has to decide at a field's first value, since the column is

@@ -1,5 +1,7 @@
 # Plain JSON whose type drifts
 
+**Status:** partly. [names-follow-the-decoder](names-follow-the-decoder.md) replaced the counting of strays.
+
 The counting of strays has since been [replaced](names-follow-the-decoder.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Serving a Kafka connection
 
+**Status:** partly. The two goroutines stand. [fair-sharing](fair-sharing.md) and [many-clients](many-clients.md) reworked the memory of a connection.
+
 ## The problem
 
 Kafka reads a connection's next request only after answering the last. With replies that take 250 ms, five queued requests would

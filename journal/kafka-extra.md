@@ -1,5 +1,7 @@
 # Where the parts of an event go that no column holds
 
+**Status:** stands.
+
 ## The problem
 
 A member that the schema lacked stayed in the shape, where SQL cannot see it, and its row looked complete. A value of the wrong type made a second copy of

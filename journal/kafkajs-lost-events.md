@@ -1,5 +1,7 @@
 # KafkaJS and the 18 missing events
 
+**Status:** partly. The finding stands. The relay is gone, and KafkaJS is now shown one leader for all partitions ([the bug](bugs/k1-false-retries.md)).
+
 ## The problem
 
 In one run of two, `TestClientsCarryOnThroughAKilledBroker/kafkajs` ended with 1,182 of 1,200 events consumed, though every `send`
@@ -38,4 +40,4 @@ the ids of an address, and then looks for the partitions of the wrong id. And th
 KafkaJS does not name its software, and nearly every other client does. So since 7e0183a a producer with no name is shown no aliases, and is not told of moves.
 Its idempotent batches are relayed until it refreshes its metadata.
 
-That recognised only its first connection, and the eased tests hid a loss of our own: see [K1](bug-k1-false-retries.md).
+That recognised only its first connection, and the eased tests hid a loss of our own: see [K1](bugs/k1-false-retries.md).

@@ -1,5 +1,7 @@
 # Kafka's own tests run on Tarn
 
+**Status:** stands.
+
 ## The problem
 
 Our tests of the protocol check what we thought Kafka does. Kafka publishes its compiled tests, but they start brokers inside their own JVM.

@@ -1,5 +1,7 @@
 # Staying within S3's limits
 
+**Status:** stands.
+
 ## The problem
 
 S3 allows a key range 3,500 writes and 5,500 reads a second, and splits a busy range only slowly. Three times the peak needs 9,000 GETs a second of the log (computed).

@@ -1,5 +1,7 @@
 # A lane has no head key
 
+**Status:** partly. The comparison of an empty range stands, but for a band and not for a lane ([band-order](band-order.md)).
+
 ## The problem
 
 An append to a lane must fail if anybody else has appended, even long ago. "Create entry N if it is absent" does not do that: once N is

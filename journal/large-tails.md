@@ -1,5 +1,7 @@
 # Leaving a large tail to the compactors
 
+**Status:** stands.
+
 ## The problem
 
 With 200 brokers, loading `live.order_events` (150,000 events/s) took 2.3 s at p50 in one run and 5.8 s in another, and 14 s at p99.

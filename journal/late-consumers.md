@@ -1,5 +1,7 @@
 # Why some consumers fell minutes behind on 200 brokers
 
+**Status:** partly. Its first choice, advice alone, was followed by one large batch for a consumer that is behind, as its end tells.
+
 ## The problem
 
 Ten minutes at the peak had a p99 of 589 ms at `18e663c`, and of 42 s at `3b839bd`. Writes were on time in both. In the second, the consumers of six of
@@ -67,7 +69,7 @@ The read path needed a change too. It loaded ahead only to the end of a plan, ab
 |---|---|---|
 | 166,000 | 162,000 | 205,000 |
 
-Again with [page groups](../docs/formats/tablefile.md), also one run on a shared machine: 180,000, 176,000 and 177,000. That broker was idle. A busy one paces the consumer, or [sends it to a spare](replay-on-spares.md).
+Again with [page groups](../docs/internals/formats/tablefile.md), also one run on a shared machine: 180,000, 176,000 and 177,000. That broker was idle. A busy one paces the consumer, or [sends it to a spare](replay-on-spares.md).
 
 Only one partition of a reply can have such a batch. Two that are behind share it, since it goes to the one that is further behind.
 

@@ -1,5 +1,7 @@
 # Lanes without leaders
 
+**Status:** partly. Lanes stand, and no broker is elected. Sixteen lanes now share one order ([band-order](band-order.md)), which one [sequencer](sequencer.md) gives.
+
 ## The problem
 
 Offsets need one order for each partition, and a retry must be recognised in the same step. Kafka gives each partition a leader,

@@ -1,5 +1,7 @@
 # Lean entries, restarts and resting tables, checked on real processes
 
+**Status:** a record of runs.
+
 **This is a model's check.** A model that wrote none of the code read it, chose the faults and judged the results.
 It had half an hour, and four cores of a busy machine, so it judged no speeds. Most cases ran once or a few times.
 

@@ -1,5 +1,7 @@
 # Lean entries
 
+**Status:** stands.
+
 ## The problem
 
 An entry had about six bytes for each batch, and nearly every batch of `larkfield` has one event. So the catalog was written at 12 MB/s at the peak and 33 at three times that.

@@ -1,5 +1,7 @@
 # The lease
 
+**Status:** partly. The lease stands. Segments, offset records and logged keys now have a second guard, which needs no clock ([chains](chains.md)).
+
 ## The problem
 
 A restore may run while the old cluster is alive: cut off, frozen, or forgotten. Whatever that cluster acknowledges afterwards, the restore must have.

@@ -1,6 +1,8 @@
 # A leaving broker stays until it has answered
 
-**The problem.** franz-go and librdkafka hang up on a broker that Metadata leaves out, and without idempotence they send again what it was about to acknowledge. A broker that stopped or was drained was [listed for some requests and some time](bug-drain-doubles-and-reorders.md), and four waits and refusals covered the rest.
+**Status:** stands.
+
+**The problem.** franz-go and librdkafka hang up on a broker that Metadata leaves out, and without idempotence they send again what it was about to acknowledge. A broker that stopped or was drained was [listed for some requests and some time](bugs/drain-doubles-and-reorders.md), and four waits and refusals covered the rest.
 Each was bounded by a guess at how long leaving takes. So a `Ping` during a slow stop still made copies (56 in 1,260), and a drained broker's extra ids were left out at once.
 
 **The cause.** A stopping broker closed its port first. It could then not be listed for admin clients, which call every broker, and their request is the same bytes as a `Ping`.

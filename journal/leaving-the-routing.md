@@ -1,5 +1,7 @@
 # When a broker leaves the routing
 
+**Status:** stands.
+
 Routing is a hint, so a mistake here costs time and never an answer. Two things were too slow.
 
 ## A killed broker
@@ -66,4 +68,4 @@ writes before it deletes.
 **A wrong guess.** One probe seemed enough for the last try. At the end of an outage in which PUTs hung, a broker sent it just before its own path had healed, and left the routing for a second
 (`TestNobodyMovesWhenWritesFailForAll`). It now starts another every 0.7 s.
 
-A policy that let a broker write `cluster/` but not `log/` passed that probe, so [segments are now watched apart](bug-k4-segments-denied.md).
+A policy that let a broker write `cluster/` but not `log/` passed that probe, so [segments are now watched apart](bugs/k4-segments-denied.md).

@@ -1,5 +1,7 @@
 # Taking the Avro schemas that Confluent's registry takes
 
+**Status:** stands.
+
 **Problem.** Tarn refused schemas that old registries are full of: a null default for a string, a hyphen in a namespace, a name that is not ASCII. It also refused a decimal that gains digits, which
 Debezium registers after `ALTER COLUMN`. And it called one change compatible that is not: the library gives every union that begins with null a default.
 

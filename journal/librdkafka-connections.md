@@ -1,5 +1,7 @@
 # Making librdkafka fast without turning idempotence off
 
+**Status:** stands.
+
 ## The problem
 
 librdkafka puts one partition in a Produce request, and with idempotence keeps at most five requests in flight on a connection.

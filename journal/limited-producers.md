@@ -1,5 +1,7 @@
 # A producer at its ceiling is named, and its settings are shipped
 
+**Status:** stands.
+
 **The problem.** A stock producer has a few small batches in flight, so the store's 100 ms set its rate. Default Debezium wrote 28 rows a second where Kafka took 3,000.
 Its events queue in the client, so every figure of the cluster's looked healthy. The migration guide's advice lacked `batch.size`, and no test ran it.
 
@@ -34,7 +36,7 @@ Each run used about 400 s of CPU, and waited for the host's for 384, 31 and 3 s 
 The aim was 10 MB/s. **The last three miss it on a default topic.** They have one batch of a partition in flight, and a topic takes a batch of 1 MiB, so a round trip of 110 ms allows 9.5 MB/s.
 The files keep to that size, since a larger batch would be refused. Each says which constant to raise with `max.message.bytes`.
 
-**What large batches cost.** Java sets a whole batch aside for each partition, so [a producer of many partitions can crawl](bug-documented-java-settings-crawl.md). The files have room for 268 batches, and Java's for 1,073, which was raised from 268 after these runs.
+**What large batches cost.** Java sets a whole batch aside for each partition, so [a producer of many partitions can crawl](bugs/documented-java-settings-crawl.md). The files have room for 268 batches, and Java's for 1,073, which was raised from 268 after these runs.
 Connect's and Streams' have less, since a process has many producers. No file was timed on many partitions.
 
 On log buckets and their defaults, Java wrote 2.3, 3.8 and 4.1 MB/s, and Debezium 172, 285 and 290 rows a second.

@@ -1,5 +1,7 @@
 # Which known issues are limits
 
+**Status:** stands.
+
 **The problem.** The list of losses and wrong answers mixed bugs with cases that were said to have no fix. Readers could not tell which would ever go, and each attempt at the second kind added a special case.
 But "no server can fix it" is also the cheapest way to shorten a list.
 
@@ -53,7 +55,7 @@ On Tarn the limits' tests were run, and each showed its case, except the script 
 | Stray JSON values | Not impossible: the query could fail. It is [a choice](rows-with-errors.md), and its page says so. Stock engines give a short sum with no warning |
 | Hidden images; a confirmed change that is undone | [Hold](witnesses.md#what-no-restore-can-do). No copy is left to read |
 | The newest segment is lost | Holds only in general. A marker beside each segment would reveal the loss of one object, for twice the PUTs. It would not help a bucket that has lost all its newest objects |
-| A hole though nothing was lost | Holds only with the promised second. [A PUT between commit and acknowledgement](bug-what-no-restore-can-see.md) would close it |
+| A hole though nothing was lost | Holds only with the promised second. [A PUT between commit and acknowledgement](bugs/what-no-restore-can-see.md) would close it |
 
 ## The second check
 
@@ -75,15 +77,15 @@ Not run: Kafka for held settings, users, ACLs or records; Confluent's registry, 
 |---|---|---|
 | A late request deletes something newer | Holds for a new connection: the bytes are a new client's | [Closing idle connections](closing-for-a-late-request.md) when a name returns failed calls of Sarama and kafka-go. librdkafka's calls survived, but 5 of 31 reported that all brokers were down. The bounds of 9 and 10 s are choices too: shorter ones would close more healthy connections |
 | A late Produce | Holds for a new connection, and for `acks=0` | Some nameless clients would survive a close, but others would fail or lose a healthy send |
-| A restore from an old file | Holds. A released program wrote those bytes, and a guess [swapped two events](bug-sweep-takes-the-late-claims-of-unfolded-events.md). That both orders leave the same bytes is argued | |
+| A restore from an old file | Holds. A released program wrote those bytes, and a guess [swapped two events](bugs/sweep-takes-the-late-claims-of-unfolded-events.md). That both orders leave the same bytes is argued | |
 | A put-back with its last segment, when every broker that knew is dead | Holds, and joins the limit of the newest segment | A hole for each stranded or damaged segment would cover some cases, and follow any crash under load |
-| The same, when a broker that knows is paused for long | Holds once the three fixes that the judge named [are built](bug-rolling-forward-passes-a-lost-segment.md#a-broker-that-speaks-late), which it has not seen. Such a broker looks dead | The bound of 3 s. A longer one would delay every restart at which a broker has died |
+| The same, when a broker that knows is paused for long | Holds once the three fixes that the judge named [are built](claims-prove-a-loss.md#a-broker-that-speaks-late), which it has not seen. Such a broker looks dead | The bound of 3 s. A longer one would delay every restart at which a broker has died |
 | The stand-in store's old volume | Holds for a lone node | Several nodes confirm PUTs while the next one is away. Otherwise one outage would stop two nodes' writes, in a store that is only for tests |
 | A reused Protobuf number | Holds | Withholding the name is wrong in neither history, but fails queries of every renamed field |
-| [librdkafka repeats at a pause](bug-librdkafka-repeats-at-a-pause.md) | Holds where the producer has not written on that connection. The check also found a fixable part, a broker that starts after the loss, which was then fixed | A second port for stand-ins, which today's deployments do not open |
+| [librdkafka repeats at a pause](stand-in-brokers.md) | Holds where the producer has not written on that connection. The check also found a fixable part, a broker that starts after the loss, which was then fixed | A second port for stand-ins, which today's deployments do not open |
 | Spark's cache | Holds | A bound below 80 s would fail slow statements sooner, and zero would fail all |
 | Lent keys | Not impossible. It is a credential with a stated life | A gateway (commit `a629623c`) ended them in time. It cost a broker about 2 core-seconds a GiB, scans took two to three times as long, and Trino's documented settings stopped working |
-| A schema's id confirms a guess | Holds for ids that exist. The guesser has the whole text, and learns no subject | [Hashed ids](bug-an-id-confirms-a-hidden-schema.md) would hide new schemas. 31 bits collide, and ids would no longer count up |
+| A schema's id confirms a guess | Holds for ids that exist. The guesser has the whole text, and learns no subject | [Hashed ids](bugs/an-id-confirms-a-hidden-schema.md) would hide new schemas. 31 bits collide, and ids would no longer count up |
 
 ## A later one
 

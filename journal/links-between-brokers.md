@@ -1,5 +1,7 @@
 # Links between writers and sequencers
 
+**Status:** stands.
+
 ## The problem
 
 Every flush of most writers now waits for another broker. The calls must be ordered and small, since they cross zones. And a writer must tell a sequencer that has hung from one that is merely busy:

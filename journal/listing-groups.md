@@ -1,5 +1,7 @@
 # One broker lists all groups
 
+**Status:** partly. One broker still lists all. [seeks-always-wait](seeks-always-wait.md) changed what it answers after a handover.
+
 **The problem.** A client sends ListGroups to each broker that it knows, and joins the answers. Each broker listed its own groups, as in Kafka.
 A client that had learned the brokers while one was restarting left that one's groups out, with no error, for up to five minutes: 14 of 30 were listed in the simulation, and 19 to 21 by stock kafka-python.
 

@@ -1,5 +1,7 @@
 # The last part of a union read
 
+**Status:** stands.
+
 ## The problem
 
 Loading `live` at the peak took 3.0 s at the median, on machines of which some always lost half their CPU. A load is some dozens of parts, each on another broker, and is as slow as the last.

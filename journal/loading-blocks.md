@@ -1,5 +1,7 @@
 # Loading other brokers' blocks
 
+**Status:** stands.
+
 ## The problem
 
 With a writer in each of three zones, two thirds of what a broker serves was written elsewhere. An event waited about 100 ms for its segment's GET, and 30 to 150 for earlier ones.

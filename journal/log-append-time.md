@@ -1,5 +1,7 @@
 # LogAppendTime is stamped at the door
 
+**Status:** partly. Stamping at the door stands. [timestamp-type-of-each-event](timestamp-type-of-each-event.md) added a mark for each event.
+
 ## The problem
 
 A topic with `message.timestamp.type=LogAppendTime` was refused. Kafka takes that time when it gives the offsets. Tarn uploads a batch before it has offsets, and never

@@ -1,5 +1,7 @@
 # A lane that has lost its producers' state refuses them, and takes new ones
 
+**Status:** stands.
+
 **Problem.** A lane whose checkpoint object is lost takes no writes. The object has only sequence numbers, and entries do not repeat those, so it can seldom be derived.
 The likeliest time to notice is after a broker's crash, which is just when producers hold batches that were stored but not acknowledged.
 

@@ -1,5 +1,7 @@
 # A manifest's checksum is its Avro marker, and committers rebuild what is damaged
 
+**Status:** stands.
+
 **Problem.** Manifests and lists are deflated Avro with no checksum. Of the 35,264 one-bit flips of one real manifest, 1,064 decoded to
 other contents and 97 panicked in iceberg-go. A committer copied a renamed file forward, after which the table never committed again; a
 panic crashed the sweep's owner in a loop. A lost manifest stopped its table too, although the file index knew all its files.

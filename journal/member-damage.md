@@ -1,5 +1,7 @@
 # A member checks each record as etcd reads it
 
+**Status:** partly. The checks stand. A start no longer always takes a copy ([restarts-without-a-copy](restarts-without-a-copy.md)).
+
 ## The problem
 
 An outside test changed one byte in one member's database, and restarted the members in turn. In 3 of 6 trials all three ended with that byte, since a
@@ -57,5 +59,5 @@ With the real programs, one damaged member and a rolling restart, the damage spr
 
 - The guard is attached just after etcd opens a database. Records that were verified are checked again then, but those written in between are taken as found.
 - etcd's few other keys are checked for their form. A lease's duration can change unnoticed. For the number of the last applied entry, see
-  [its own bug](bug-catalog-wrong-position.md).
+  [its own bug](member-bookmarks.md).
 - A leader does not check its snapshot before it sends it to a member of the earlier release.

@@ -1,5 +1,7 @@
 # A restarting catalog member takes a copy before it starts
 
+**Status:** partly. The argument stands, but a member with a sound disk no longer takes a whole copy ([restarts-without-a-copy](restarts-without-a-copy.md)).
+
 ## The problem
 
 Raft counts on a member to remember its votes and the entries that it acknowledged. One whose disk was wiped or put back does not, and etcd lets
@@ -62,7 +64,7 @@ B and C committed a write, and then C's disk was put back. Going on is right in 
   could have run. But it covers only an orderly stop, which is the one case in which the operator could have looked at B's `/readyz` first. A kill, a crash or damage leaves no such message.
   It would be a third way to start, taken too rarely to be trusted, in the code where a mistake loses data.
 
-So it stays. Five members carry on through exactly this. [The argument was checked again](bug-a4-one-paused-one-restarted.md).
+So it stays. Five members carry on through exactly this. [The argument was checked again](bugs/a4-one-paused-one-restarted.md).
 
 ## One failure that is not explained
 

@@ -1,5 +1,7 @@
 # What to merge
 
+**Status:** stands.
+
 ## The problem
 
 Every rewrite of a row costs CPU, a GET and a PUT, and keeps a second copy for two grace periods. Few rewrites want a long wait; queries

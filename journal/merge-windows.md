@@ -1,5 +1,7 @@
 # A large merge takes spare memory, and decodes its inputs once
 
+**Status:** stands.
+
 **Problem.** A merge holds a *window* of 128 MiB of decoded rows. Each folded file has a few rows of every partition, so the rows of one page group are spread over as much of the
 output as one page group of *each* input takes. If that is several windows, every input is decoded once for each. No benchmark showed it: `bench/fold` merges 44 folds, from when files
 were half their size, and runs of clusters keep events so briefly that a merge has nine. We found it by timing topics of large events, whose merge cost twice their fold.

@@ -1,5 +1,7 @@
 # Merging moves values between columns
 
+**Status:** partly. Moving values stands. Files are now laid out in [page-groups](page-groups.md), and [merge-windows](merge-windows.md) changed the memory.
+
 Every event is merged at least once, so the cost of merging adds to that of folding. A folded file's row group holds five
 seconds of one lane: twenty partitions, 375 events each.
 

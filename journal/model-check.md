@@ -1,5 +1,7 @@
 # A model check of the write path
 
+**Status:** stands.
+
 ## The problem
 
 An entry is stored as a claim before it is committed, and a restore must tell committed claims from dropped ones by the bucket alone. The faults that break

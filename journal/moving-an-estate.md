@@ -1,5 +1,7 @@
 # Moving an estate from Kafka
 
+**Status:** stands.
+
 ## The problem
 
 With compacted topics accepted, Connect, Debezium, MirrorMaker 2 and Streams start. Two things were still in the way. Topics were not created on first use, so one new

@@ -1,5 +1,7 @@
 # Making clients follow the routing
 
+**Status:** partly. The refusals stand. [cells](cells.md) replaced the planner, and [one-writer-for-each-lane](one-writer-for-each-lane.md) the rules for producers without idempotence.
+
 **The problem.** Any broker serves any partition, so Tarn never had a reason to tell a client to go elsewhere. But clients ask for metadata
 only every five minutes, or after an error. The first run on 200 brokers showed what that does. The plan moved lanes off the busy brokers,
 and the running clients stayed. Only new ones followed it: restarted producers, and the replay group. So a moved lane had two writers, and its

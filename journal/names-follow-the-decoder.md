@@ -1,5 +1,7 @@
 # A name shows what the decoder gives
 
+**Status:** stands.
+
 **Problem.** Eight known issues gave wrong SQL answers with no fault at all. An Avro field that was renamed, removed and added again showed another field's values. Two ids above 2⁵³ became equal.
 The bytes `test test` became the number 8.9e252. Each earlier fix had added a case, and the count did not fall.
 

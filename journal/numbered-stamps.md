@@ -1,5 +1,7 @@
 # Numbered stamps: which images get one, how long they stay, and what they replace
 
+**Status:** stands.
+
 ## The problem
 
 [Numbered stamps](chains.md) let a node ask by name whether its catalog has had a future. We hoped that they would replace the marks, their six copies, the stamps and their confirmations.

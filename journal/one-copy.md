@@ -1,5 +1,7 @@
 # One copy for the stream and the table
 
+**Status:** stands.
+
 ## The problem
 
 A stream must give back the producer's bytes, by offset. A table must have typed columns. The usual answer keeps both, with a connector

@@ -1,5 +1,7 @@
 # One format level, and a migration with one pause
 
+**Status:** stands.
+
 This replaces the rolling upgrade of [format-levels.md](format-levels.md).
 
 ## The problem
@@ -21,7 +23,7 @@ The first two were judged on paper. The price is that nobody is served for some 
 ## How it works
 
 The fence is the one that there was: every commit of every release compares the identity, which holds the level. The commit that raises it
-also writes [a record](../docs/formats/levels.md#the-record-of-an-upgrade) that keeps new nodes waiting.
+also writes [a record](../docs/internals/formats/levels.md#the-record-of-an-upgrade) that keeps new nodes waiting.
 
 The record could have been a field of the identity. Then each change of stage would fence the new nodes too, and a migration that had been held up would
 follow the new identity like any node and go on with its steps. So it has a key of its own, whose revision the migration's commits compare.

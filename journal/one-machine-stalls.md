@@ -1,5 +1,7 @@
 # Stalls on one machine
 
+**Status:** stands.
+
 ## The problem
 
 At 45d3d01, six runs between scale 0.7 and 1 went well for 28 to 48 s. Then all acknowledgements stopped, for seconds at a time, and the

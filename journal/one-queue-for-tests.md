@@ -1,5 +1,7 @@
 # One queue for all tests
 
+**Status:** partly. The queue stands. In CI each test now has CPUs of its own ([cpus-of-their-own](cpus-of-their-own.md)).
+
 **The problem.** CI took 32 to 35 minutes on 32 cores, and mostly waited. It ran five stages in a row, each as long as its slowest test, and the tools were installed only after the first.
 A cluster of eight brokers took the same one slot as a single broker. Nobody knew what any test cost.
 

@@ -1,9 +1,11 @@
 # A node's parts belong to one run of the catalog
 
+**Status:** stands.
+
 ## The problem
 
 A catalog that is rolled back by a few seconds is rolled forward, and goes on. It then gives out revisions that the lost history has used.
-A node that stayed up [mixed the two](bug-node-outlives-a-short-put-back.md) in its caches and its waits.
+A node that stayed up [mixed the two](bugs/node-outlives-a-short-put-back.md) in its caches and its waits.
 A load of `live` did so within one request: it read a table at a revision of the lost history, read the lanes at that number in the new one, and answered with two of four rows.
 
 Two smaller faults let reads through before the catalog was rolled forward. A seal of loss cleared every lapse, as a restore's seal does. And five seconds of failing writes excused a lapse for all reads.

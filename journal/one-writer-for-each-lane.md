@@ -1,8 +1,10 @@
 # One writer for each lane, recorded in the log
 
+**Status:** stands.
+
 **The problem.** A batch without sequence numbers keeps its order only while its producer uses one broker. [The first guard](order-without-idempotence.md) let each broker judge
-by its own routing whether such a batch might have been overtaken. Each case that it missed got a rule with a clock: [a pause](bug-order-after-a-pause.md), [a restart](bug-order-after-a-restart.md),
-[a second move](bug-order-at-a-second-move.md), [brokers that disagree](bug-disagreeing-brokers-reorder-a-producer.md). Each rule refused some healthy client, which was then exempted.
+by its own routing whether such a batch might have been overtaken. Each case that it missed got a rule with a clock: [a pause](bugs/order-after-a-pause.md), [a restart](bugs/order-after-a-restart.md),
+[a second move](bugs/order-at-a-second-move.md), [brokers that disagree](bugs/disagreeing-brokers-reorder-a-producer.md). Each rule refused some healthy client, which was then exempted.
 
 **How we knew.** Three tests were expected to fail. A client that stayed through five seconds of refusals, one that spoke Kafka 2.0's protocol, and any lane that two zones wrote, were reordered with no error.
 
@@ -31,7 +33,7 @@ One bound on time remains. What a broker learns within 100 ms counts as known at
 
 ## Clients that are shown one leader
 
-KafkaJS [must be shown one broker](bug-k1-false-retries.md) for all partitions, so by the plain rule it would be refused for ever. Its leader was chosen by its host, id and topics, which the broker that gets a batch cannot repeat.
+KafkaJS [must be shown one broker](bugs/k1-false-retries.md) for all partitions, so by the plain rule it would be refused for ever. Its leader was chosen by its host, id and topics, which the broker that gets a batch cannot repeat.
 It is now chosen by zone and client id, in 32 groups, and each group is an audience. The host is left out because a load balancer or a second address family changes it.
 **The cost:** processes with one id use one broker in each zone, where they were spread, and a consumer's broker may have to read from the store.
 

@@ -1,5 +1,7 @@
 # A bound on open flushes replaces three estimates, and all busy seats flush alike
 
+**Status:** stands.
+
 **The problem.** Three loops spaced a writer's flushes: a gap from the catalog's queue, a gap from the PUTs' median, and a store of spare twins. They were made for 200 writers.
 By the first, a queue of 10 ms spaced a cell's flushes 140 ms apart, and it took seconds to forget a stall. Meanwhile intake yielded to any late consumer, and after a stall all consumers are late.
 

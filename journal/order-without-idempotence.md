@@ -1,6 +1,6 @@
 # Keeping the order of a producer that has no sequence numbers
 
-Replaced by [one writer for each lane](one-writer-for-each-lane.md).
+**Status:** replaced by [one-writer-for-each-lane](one-writer-for-each-lane.md).
 
 **The problem.** Kafka keeps the order of a Java producer with `enable.idempotence=false` and `retries=0`, because a partition's old leader refuses
 what is still in flight. In Tarn both brokers took the batches, and a later one could be committed first, with no fault and no error. It happens whenever

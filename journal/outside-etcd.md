@@ -1,5 +1,7 @@
 # An outside etcd is refused, and its clusters are imported
 
+**Status:** stands.
+
 ## The problem
 
 Tarn ran on its own `tarn catalog` or on any etcd. Stock etcd believes its disk. Let A and B commit while C is down, put B's disk back, and stop A:

@@ -1,5 +1,7 @@
 # Running on an S3 and an etcd that others wrote
 
+**Status:** partly. The tests on other stores stand. Those on a stock etcd only check that it is refused and imported ([outside-etcd](outside-etcd.md)).
+
 **The problem.** The S3 client had met only our stand-in, and the catalog's client only the embedded etcd. A misreading that client and server
 share passes every test.
 

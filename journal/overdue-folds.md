@@ -1,5 +1,7 @@
 # An idle compactor takes an overdue fold
 
+**Status:** partly. Taking an overdue fold stands. [early-commits](early-commits.md) replaced the wait for a late band, and [short-of-processors](short-of-processors.md) changed who takes under overload.
+
 ## The problem
 
 At the peak on separate machines tables lagged by 20.5 s, where 15 is promised and 10 the aim. A compactor was [judged like a broker](slow-compactors.md), by probes and gauges.

@@ -1,5 +1,7 @@
 # Keeping goodput under overload
 
+**Status:** partly. The window stands. Producers now yield to late consumers only on a broker that lacks CPU ([open-flushes](open-flushes.md)).
+
 ## The problem
 
 Only memory and a very slow store limited what a broker read. Three brokers on links of 200 Mbit/s carried 24,000 events/s. Offered 72,000 at `ed0a052`, they acknowledged 30,071 and
@@ -90,4 +92,4 @@ One more run had small sockets alone, beside 240 other nodes that stopped it for
 - **Full cores, in the model.** With 2.5 s of memory and four times the cost for older events, goodput is 21 to 62% in nearly every overload. The limit comes some twenty seconds after the overload, when consumers have left memory.
   Cutting while they catch up, a lower floor, and cutting in every round all left the first 50 s under 65%. The limit has to come sooner, perhaps from the age of what consumers read beside the age of the memory.
 - **A limit that comes sooner.** Setting it from 0.5 s, and not 3, gave that model 94 to 97% in all six overloads. Doing so only once a consumer is a second behind gave 21 to 96%, and held producers back on a store that is merely slow.
-  Doing so only while the broker waits for processors [showed no gain on real processes](bug-large-cluster-collapses-without-processors.md), in one noisy run of 20 brokers. It was not tried on the eight that show the bug, and is not in the code.
+  Doing so only while the broker waits for processors [showed no gain on real processes](second-lease.md), in one noisy run of 20 brokers. It was not tried on the eight that show the bug, and is not in the code.

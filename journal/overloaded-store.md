@@ -1,5 +1,7 @@
 # What to do with a request that has waited eight seconds
 
+**Status:** partly. The rule stands. The limit on requests that it lacked came with [slow-store](slow-store.md).
+
 ## The problem
 
 On a machine that had lost most of its CPU, `TestEveryPromiseHoldsUnderFaultsOnMotoAndStandAloneEtcd` broke `recovers`: long after the

@@ -1,5 +1,7 @@
 # Engines read row groups of a million rows, and Tarn one page of each column
 
+**Status:** stands.
+
 **Problem.** A row group held 6 MiB of events, so that a consumer of one partition fetched little else. An engine pays a GET for each column of
 each row group, and made 20 to 60 times the requests that it makes on an ordinary table. Both read the same stored bytes.
 

@@ -1,5 +1,7 @@
 # A row is rendered once
 
+**Status:** stands.
+
 **The problem.** A compactor rendered each row when it folded it, again at each merge, and again at each scrub, to prove what the fold had proved. Reading back was 27% of a profile of merging.
 
 **The choice.** A file's seal has a sum that says which row has which entries, taken from the decoded columns that were rendered, and a CRC of all its bytes. A merge adds up its inputs' sums, and must find the same in its own decoded bytes.

@@ -1,5 +1,7 @@
 # Planning by the producer's time
 
+**Status:** stands.
+
 ## The problem
 
 Analysts filter on `_kafka_timestamp`, and tables are partitioned by `_kafka_commit_time`. Iceberg skips a manifest only by partition values, so such a

@@ -1,5 +1,7 @@
 # A plan that is being made or used is never evicted
 
+**Status:** stands.
+
 **The problem.** At 1.5M events/s on separate machines the catalog lost power for 27 s. Five minutes later, events from then were still being acknowledged, and producers had been told `REQUEST_TIMED_OUT` 851,281 times.
 After the load had stopped, the last 3M events took 68 s. All 30 load machines stalled together, and then got bursts about 9 s apart, in multiples of 1,300 events: full batches. In the last 40 s no broker logged backpressure or a failed write.
 That pointed at a hot partition, and at the one silent wait of 8 s: [reading a retry's original](retries.md).

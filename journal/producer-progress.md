@@ -1,5 +1,7 @@
 # Where producers' progress is kept
 
+**Status:** partly. A large entry now leaves this in its claim ([lean-entries](lean-entries.md)).
+
 ## The problem
 
 To deduplicate, a broker must know who sent every batch that a lane has accepted, whichever broker wrote it. At one record

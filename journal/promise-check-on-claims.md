@@ -1,5 +1,7 @@
 # The promises, checked from outside on the write path with claims
 
+**Status:** a record of runs.
+
 The write path was replaced, so [the promises](../docs/reference/promises.md) were checked again by a program that shares no code with Tarn, and is not in this repository.
 It records what librdkafka, DuckDB and raw clients send and get while real processes fail, and then holds the record against each promise.
 It has 53 scenarios. Ten are new, and have three zones. The load is some hundreds of events a second, on 32 cores that other tests shared.

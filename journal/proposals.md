@@ -1,5 +1,7 @@
 # Many folders, one committer
 
+**Status:** stands.
+
 ## The problem
 
 A large table is folded by many compactors: Larkfield's `app_events` has 25 bands, and each makes a file every 2.5 s. But an Iceberg table has

@@ -1,5 +1,7 @@
 # Protected topics
 
+**Status:** stands.
+
 **The problem.** A topic holds the only copy of its table. One mistyped name, or a tool that rewrites all settings, could delete both.
 
 | Option | Verdict |

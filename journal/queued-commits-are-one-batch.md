@@ -1,6 +1,8 @@
 # A connection's queued commits are one batch
 
-**The problem.** Consumers that commit in the background, as the manual advised, failed on a healthy cluster. Queued commits [shared a PUT](bug-queued-commits-time-out.md), but each took a transaction of its own, 5 ms apart.
+**Status:** stands.
+
+**The problem.** Consumers that commit in the background, as the manual advised, failed on a healthy cluster. Queued commits [shared a PUT](bugs/queued-commits-time-out.md), but each took a transaction of its own, 5 ms apart.
 One of over about 110 partitions needed the memory budget, and so shared nothing. A connection got 170 commits a second, or 8, and heartbeats queued behind them until the member lost its group.
 
 | Option | Outcome |

@@ -1,5 +1,7 @@
 # Forgetting the producers of a quiet lane
 
+**Status:** stands.
+
 ## The problem
 
 Brokers drop idle producers when they checkpoint a lane, and they checkpoint by the number of entries. A lane that went quiet kept

@@ -1,5 +1,7 @@
 # Sums of hashes follow each event, and every file is decoded and rendered before it counts
 
+**Status:** partly. A fold is still checked so. Merges and the scrubber mostly check sums in place of rendering ([placed-sum](placed-sum.md)).
+
 **Problem.** The shredder compared each row in memory. Dictionaries, deltas, Huffman codes and every merge came after that, the row group's CRC was
 taken from their output, and the segment was gone within a minute. One bit, flipped on purpose in `file.endGroup`, made `"800.00"` into `"900.00"`, and neither a
 node nor `tarn check` noticed. The broker had the same gap between a producer's CRC and a block's.

@@ -1,5 +1,7 @@
 # A move and a repair refuse what they cannot prove
 
+**Status:** stands.
+
 ## The problem
 
 Three tools went on where they lacked a proof, and each then needed a warning or a second mechanism.

@@ -1,5 +1,7 @@
 # Ending a reader's access when its right ends
 
+**Status:** stands.
+
 ## The problem
 
 Promise 58 gives a revocation 5 s. [Lent keys](store-access.md) last 15 minutes, and the store checks them without asking Tarn.

@@ -1,5 +1,7 @@
 # A repair writes offsets again from whatever holds them, and commits that itself
 
+**Status:** stands.
+
 **Problem.** At 0abc5be one lost segment, manifest or checkpoint stopped a table or a lane for ever, and the only way out was to delete the topic. With the
 checkpoint of a one-partition topic deleted and its broker restarted, a produce timed out. `tarn check` named the damage, and nothing could mend it.
 

@@ -1,5 +1,7 @@
 # A cache that replay cannot thrash
 
+**Status:** stands.
+
 ## The problem
 
 A consumer that replays a topic asks for hundreds of partitions in each fetch. The store takes 100 ms for any request,

@@ -1,5 +1,7 @@
 # A member with a sound disk takes only the entries that it lacks
 
+**Status:** stands.
+
 ## The problem
 
 When all three members lost power at the peak, they needed 19 s to have a quorum again. 8 to 11 s of that went on copying 509 MB each.

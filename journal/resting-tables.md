@@ -1,5 +1,7 @@
 # Tables that nobody loads rest, and compactors read together
 
+**Status:** stands.
+
 ## The problem
 
 With 5,000 busy tables, compactors made 3,071 PUTs a second and read the catalog about three times for each file, where 1,500 of each are allowed for the whole cluster.

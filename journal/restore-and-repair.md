@@ -1,5 +1,7 @@
 # A restore is the newest image plus a repair
 
+**Status:** partly. Advancing tables by the repair's code stands. Recent events now come from claims ([restore-from-claims](restore-from-claims.md)).
+
 ## The problem
 
 A restore believed only images. Where table files reached further, it made a hole, and copied up to 1 GiB of their rows into a side topic without their offsets.

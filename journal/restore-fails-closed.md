@@ -1,5 +1,7 @@
 # A restore past a damaged value gives back no right
 
+**Status:** stands.
+
 ## The problem
 
 If no image has a sound copy of some value, a restore goes back to before it, and carries over what is sound of later topics, schemas and groups.

@@ -1,5 +1,7 @@
 # A restore goes on from the images with the claims
 
+**Status:** partly. It stands, but the statements of brokers close some of the gaps that it left as holes ([witnesses](witnesses.md)).
+
 ## The problem
 
 Once acknowledgements stop waiting for the transcript, its images are seconds behind what clients have been told. The rest is in the

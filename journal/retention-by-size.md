@@ -1,5 +1,7 @@
 # Retention by size counts stored bytes
 
+**Status:** stands.
+
 ## The problem
 
 `retention.bytes` was refused, so MirrorMaker could not create a copy of a topic that had it. Kafka's limit is for one partition, as it lies on disk.
@@ -26,4 +28,4 @@ Each rise of a start has a file rewritten, so a partition may pass its limit by 
 A million JSON events of 590 bytes went to four partitions with a limit of 5 MB, on default settings. Within two minutes each had 58,000 to 62,000 left.
 Uncompressed on Kafka, 5 MB holds about 8,300. Events that compress to nearly nothing hardly count, which may surprise whoever tries the setting with repeated letters.
 
-Counting stored bytes did not always err towards keeping more: see [the bug with unmerged files](bug-retention-bytes-counts-unmerged-files.md).
+Counting stored bytes did not always err towards keeping more: see [the bug with unmerged files](bugs/retention-bytes-counts-unmerged-files.md).

@@ -1,6 +1,8 @@
 # A retry gets its offset, a refusal, or "unknown"
 
-**The problem.** A batch with used sequence numbers is [compared with what is stored](bug-k1-false-retries.md). It had only two answers in most cases, so each doubt was settled by a guess, and each guess had a known bug:
+**Status:** stands.
+
+**The problem.** A batch with used sequence numbers is [compared with what is stored](bugs/k1-false-retries.md). It had only two answers in most cases, so each doubt was settled by a guess, and each guess had a known bug:
 
 | Guess | Wrong when |
 |---|---|

@@ -1,5 +1,7 @@
 # Links summarize claims, so a roll-forward reads few trailers
 
+**Status:** stands.
+
 ## The problem
 
 After a loss of power at the peak, rolling forward took 20 to 34 s. One node read the trailer of every segment that could still be committed: a minute's worth, some 45,000, at 64 KiB each.

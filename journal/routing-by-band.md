@@ -1,5 +1,7 @@
 # Routing by band, and choosing its sequencer
 
+**Status:** replaced by [cells](cells.md).
+
 ## The problem
 
 A segment makes one catalog entry for each band that it touches, and one GET for each reader of that band: two other zones and a compactor. Routing knew nothing of bands.

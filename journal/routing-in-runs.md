@@ -1,5 +1,7 @@
 # Giving brokers runs of lanes, by load
 
+**Status:** replaced by [cells](cells.md).
+
 ## The problem
 
 Routing is only a hint, but it decides what the cluster costs. The first version (1e015f6) ranked brokers by a hash for

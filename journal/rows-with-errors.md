@@ -1,5 +1,7 @@
 # A table says how many of its rows have errors
 
+**Status:** stands.
+
 **The problem.** A stray JSON value is null in its column, and an error of its row. Taking the name away instead would leave a real topic with no names, but a sum that is short in silence is no better.
 
 | Option | Verdict |

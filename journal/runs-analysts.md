@@ -1,5 +1,7 @@
 # Benchmarks for analysts
 
+**Status:** a record of runs.
+
 > This page stood in the manual until that was [rewritten](the-manual.md). "Now" and "the present code" mean `ed0a052` or earlier.
 
 On merged tables, DuckDB, Spark and Trino answer in **0.4 to 1.4 times the time that they take on an ordinary Iceberg table** with the same rows. At `0abc5be`

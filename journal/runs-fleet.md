@@ -1,5 +1,7 @@
 # 200 brokers and 40 compactors
 
+**Status:** a record of runs.
+
 > This page stood in the manual until that was [rewritten](the-manual.md). "Now" and "the present code" mean `ed0a052` or earlier.
 
 Larkfield's peak is 1.5M events/s of 620 bytes, from 600 producers to 20,000 partitions, read by two consumer groups.
@@ -81,7 +83,7 @@ All 900 million events were acknowledged, and no promise was broken (commit `18e
 
 Files, LISTs, requests, and the catalog's reads, keys and size are from the five minutes that began at 140 s. The cores leave out the tunnels.
 
-This run was before format level 3, which [stores a fingerprint of each batch](bug-used-numbers.md) and keeps trimmed entries in the bucket. That has not been run at the peak.
+This run was before format level 3, which [stores a fingerprint of each batch](bugs/used-numbers.md) and keeps trimmed entries in the bucket. That has not been run at the peak.
 By arithmetic the catalog is then written at 11.3 MB a second, and checkpoints take some 120 more PUTs a second. Both would miss their targets.
 In the first trial all nodes were ready 9 s after their start.
 

@@ -1,5 +1,7 @@
 # Against Kafka with the Iceberg sink
 
+**Status:** a record of runs.
+
 > This page stood in the manual until that was [rewritten](the-manual.md). "Now" and "the present code" mean `ed0a052` or earlier.
 
 The usual way to a stream and a table is Apache Kafka, Kafka Connect and the Iceberg sink. On the traffic and settings that suit

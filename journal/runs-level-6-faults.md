@@ -1,5 +1,7 @@
 # Level 6 under faults, from outside
 
+**Status:** a record of runs.
+
 The redesigns of level 6 were tried on real processes by somebody who wrote none of them. Clients recorded all that they sent and got, and the record was held against the promises.
 Up to four clusters shared three cores of a busy machine, on the `standard` store. So the times are high, and good only for comparison. Each row is one run, unless it says otherwise.
 
@@ -44,4 +46,4 @@ We first blamed the lack of CPU. Level 5 on the same cores at the same time disp
 
 - A restart still took about twice as long as at level 5. In one sample a second went on closing clients' connections, one on the checks of a start, two on the knock, and one on the first mark.
   A node that rejoins has since [dropped the last two](one-run.md#on-real-processes).
-- If the catalog restarts while the store is away, brokers answer nothing, as documented. But `/readyz` stayed 200 for those 35 s, until the lease ran out. That is [fixed](bug-nodes-wait-without-saying-why.md).
+- If the catalog restarts while the store is away, brokers answer nothing, as documented. But `/readyz` stayed 200 for those 35 s, until the lease ran out. That is [fixed](bugs/nodes-wait-without-saying-why.md).

@@ -1,10 +1,12 @@
 # Benchmarks on one machine
 
+**Status:** a record of runs.
+
 > This page stood in the manual until that was [rewritten](the-manual.md). "Now" and "the present code" mean `ed0a052` or earlier.
 
-No figure here is of the present code, whose acknowledgements wait for the transcript. [Its figures](bug-a5-lost-catalog-loses-events.md#under-load) are worse.
+No figure here is of the present code, whose acknowledgements wait for the transcript. [Its figures](bugs/a5-lost-catalog-loses-events.md#under-load) are worse.
 The latest are in [the fleet's shape](#the-fleets-shape) and in [One machine, against 0abc5be](#one-machine-against-0abc5be). On eight large brokers that code takes a fifth more CPU than that release.
-The rest of this page is of earlier code still. All of it is from before [acknowledgements waited for the transcript](bug-transcript-delays-consumers.md).
+The rest of this page is of earlier code still. All of it is from before [acknowledgements waited for the transcript](bugs/transcript-delays-consumers.md).
 
 With everything on one 32-core machine, the generator and the store included, e1d4f4b kept every promise at **900,000 events/s for ten
 minutes**: 60% of Larkfield's peak, with typed tables and 1.1 records a batch. The p99 was 483 ms, table lag 7.5 s at most, and brokers,
@@ -298,7 +300,7 @@ STORE_IN=/dev/shm bench/run --servers PROGRAM --no-sql --brokers 8 --compactors 
 
 **One finding is not lateness.** At scale 1.4, with a retention of 20 s and 115 s from start to end, 5cd5817's run also reported three `dense`
 violations for the stock consumer: it did not get every offset in order. That is what happens when retention overtakes it, since franz-go then skips ahead without an error.
-A later run [was made to overtake it](bug-gaps-in-a-collapsed-run.md), and had one such violation for each "out of range", and no other.
+A later run [was made to overtake it](bugs/gaps-in-a-collapsed-run.md), and had one such violation for each "out of range", and no other.
 We also fetched at the very start of partitions while they expired, at a light load: 2,837 answers had no gap, and 745 were
 "out of range".
 

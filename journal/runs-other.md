@@ -1,5 +1,7 @@
 # Past runs: slow nodes, an aged table, the console, and the first figures
 
+**Status:** a record of runs.
+
 These sections stood in the manual until it was [rewritten](the-manual.md). "Now" and "the present code" mean `ed0a052` or earlier.
 
 ## How fast
@@ -12,7 +14,7 @@ On one 32-core machine `e8d1f2c` carried **750,000 events/s** for a minute, with
 a core-second as that release. Those are medians of three alternating runs. **One of its three missed the second** (863, 941 and 1,098 ms), as did three of six runs of slightly earlier code, so that rate is at the edge of what it does on such a machine.
 At 900,000 the cores were full for slightly earlier code, which was seconds late where `0abc5be` took 0.5 to 1.1 s.
 An acknowledgement now waits until it would outlive the loss of the whole catalog, and a producer that is bound by its requests in flight sends about a third as much.
-[The journal](bug-transcript-delays-consumers.md) has each run. **Every other figure here, and under "How it compares", is of earlier code that did not wait.**
+[The journal](bugs/transcript-delays-consumers.md) has each run. **Every other figure here, and under "How it compares", is of earlier code that did not wait.**
 
 On one machine, with a twelfth of a 200-broker fleet and its load (120,000 events/s), events reach their consumers in **201 ms at the median and 304 ms at p99**,
 or 422 ms in three zones. Table lag is at most 10 s, and a core handles 23,700 events a second. Those are medians of [three runs of `bench/shape`](runs-one-machine.md#the-fleets-shape).

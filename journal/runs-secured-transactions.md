@@ -1,5 +1,7 @@
 # Transactions and the on-call tools, checked on a secured cluster
 
+**Status:** a record of runs.
+
 A tester who wrote neither had twenty minutes and five cores. No promise was seen to break. The load was light: 20 inputs a second for the copiers, beside one plain producer.
 
 ## Stock clients

@@ -1,5 +1,7 @@
 # Defaults that could lose, mislead or leak
 
+**Status:** stands.
+
 A review of the flags found six. It ran two: a compactor with `--grace=0s` joined a cluster of one hour without a word, and `tarn topic delete` asked nothing. The others were read.
 The options that were not chosen were only argued.
 

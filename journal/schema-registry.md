@@ -1,5 +1,7 @@
 # A registry with no leader
 
+**Status:** partly. The head key stands. Changes now share transactions ([changes-of-topics](changes-of-topics.md)), and schemas can move to the bucket ([freed-schemas-move-to-the-bucket](freed-schemas-move-to-the-bucket.md)).
+
 ## The problem
 
 Any broker must be able to register a schema, and a compactor must know every schema that the events it folds can use.

@@ -1,5 +1,7 @@
 # Compactors scrub their own bands, in two passes that share one rate
 
+**Status:** partly. The two passes stand. Most files are checked by their sums, and not rendered ([placed-sum](placed-sum.md)).
+
 **Problem.** Damage to an object that nobody reads was found only if somebody ran `tarn check`. By then the inputs from which it could be made again were long swept.
 
 - **Two passes.** At 4 MiB a second, ten compactors need 17 days for Larkfield's 61 TB (computed). A lost checkpoint or a deleted file cannot wait for that, and costs little to find.

@@ -1,5 +1,7 @@
 # A search of the new code for security bugs
 
+**Status:** a record of a reading.
+
 The code that came between `0abc5be` and `ea5e78b` was read by somebody who had written none of it, at each place where bytes from the network enter. The questions were: who may
 ask, which names or secrets the answer gives away, and whether the bytes received bound the work. It was reading, and then a test for each finding. Nothing was fuzzed, and no cluster was attacked.
 
@@ -7,12 +9,12 @@ ask, which names or secrets the answer gives away, and whether the bytes receive
 
 | What | State |
 |---|---|
-| [A relay's client id spared any user the limit on new producers](bug-relay-id-spares-a-limit.md) | fixed |
-| [One user's quota debt muted other users](bug-quota-debt-of-another-user.md) | fixed |
-| [One user could take every grant of connections](bug-one-user-takes-all-grants.md) | fixed from level 3 |
-| [Old retries of one topic starved all others', and a writer can check a guess of an event](bug-retries-as-a-weapon.md) | the first is fixed, the second open |
-| [An event brought a hidden schema's fields into its own table](bug-hidden-fields-through-an-event.md) | fixed |
-| [Damage to the registry told every user the names of hidden subjects](bug-damage-names-hidden-subjects.md) | fixed |
+| [A relay's client id spared any user the limit on new producers](bugs/relay-id-spares-a-limit.md) | fixed |
+| [One user's quota debt muted other users](bugs/quota-debt-of-another-user.md) | fixed |
+| [One user could take every grant of connections](bugs/one-user-takes-all-grants.md) | fixed from level 3 |
+| [Old retries of one topic starved all others', and a writer can check a guess of an event](bugs/retries-as-a-weapon.md) | the first is fixed, the second open |
+| [An event brought a hidden schema's fields into its own table](bugs/hidden-fields-through-an-event.md) | fixed |
+| [Damage to the registry told every user the names of hidden subjects](bugs/damage-names-hidden-subjects.md) | fixed |
 
 ## Read, with no finding
 

@@ -1,6 +1,8 @@
 # Every seek waits for the bucket, and three rules for single clients go
 
-**The problem.** KafkaJS's seeks were [confirmed without the bucket](bug-last-commits-of-kafkajs-and-kafka-go.md) once a note was a second late, or their coordinator was leaving.
+**Status:** stands.
+
+**The problem.** KafkaJS's seeks were [confirmed without the bucket](bugs/last-commits-of-kafkajs-and-kafka-go.md) once a note was a second late, or their coordinator was leaving.
 A catalog that was then put back by a moment kept the old offsets, and the group skipped events. `TestEverySeekThatKafkaJSHasConfirmedIsInTheBucket` showed it.
 The exception also needed [a floor](group-commits-and-the-bucket.md) in the group's head, and a second wait at LeaveGroup.
 
@@ -37,4 +39,4 @@ Narrowed to brokers that had been the senior, it would still fail for most of a 
 ## Lost partitions
 
 Only librdkafka was refused a commit for others' partitions, and a standby with an offset that it had never committed was then refused for good. Now every current member's commit is stored, as
-[it was for all other clients](bug-a-member-commits-for-a-lost-partition.md). A repeat still undoes nothing.
+[it was for all other clients](bugs/a-member-commits-for-a-lost-partition.md). A repeat still undoes nothing.

@@ -1,5 +1,7 @@
 # A segment holds the batches that consumers get
 
+**Status:** partly. The blocks stand. Offsets are now known before the upload, and travel in the segment ([writing-with-claims](writing-with-claims.md)).
+
 ## The problem
 
 At the reference load nearly every produced batch has one record, and carries 61 bytes of header for it. Two consumer

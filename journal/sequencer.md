@@ -1,5 +1,7 @@
 # The sequencer, and what it says to writers
 
+**Status:** partly. [one-writer-for-each-lane](one-writer-for-each-lane.md) replaced its way to order batches without sequence numbers. [slow-seats](slow-seats.md) added to the rest.
+
 **The problem.** A claim fixes a batch's offset before its PUT, so one broker must order each band, and all zones' writers depend on it and on each other.
 The rules for safety are few, and [a model](../test/model) checks them. This page is about progress: a dead sequencer, a slow writer, and remedies that must not feed an overload.
 

@@ -1,9 +1,11 @@
 # A broker that has not seen the bucket for a minute answers nothing
 
+**Status:** stands.
+
 ## The problem
 
 A catalog and its brokers are cut off from the store, and the cluster is restored elsewhere. To them that looks like an outage of the store, so they went on answering from a catalog that was out of date.
-[Each kind of answer that was found wrong](bug-an-old-site-answers-after-a-restore.md) got its own check under the uploads' [lease](lease.md) of 5 s: ends, offsets beyond the end, unknown topics, groups' offsets.
+[Each kind of answer that was found wrong](bugs/an-old-site-answers-after-a-restore.md) got its own check under the uploads' [lease](lease.md) of 5 s: ends, offsets beyond the end, unknown topics, groups' offsets.
 The list of topics, schemas, tables and a fetch's high watermark had none, since clients need them in an outage. And the checks made lag monitors fail 5 s into any outage.
 
 ## Options

@@ -1,5 +1,7 @@
 # A promise keeps its words, and what breaks it is a known issue
 
+**Status:** stands.
+
 **The problem.** An independent reading of the documents at `8a7b0f77` found promises that had been weakened to fit the code, 20 places where they promise less than the requirements, and 34 where two of them disagree.
 A later fix weakened promise 41 too. An exception in a promise hides a bug: it has no test, and is on no list.
 
@@ -26,7 +28,7 @@ This changed no behaviour. "Fixed" below is by the journal, the changelog and th
 | 17 | An old retry times out, or a restore lets it be stored twice | The second is fixed. New issue `stops-old-retry-after-the-grace-period` |
 | 17, 19, 26, 28, 108, 121 | Faults of clients and proxies were "not Tarn's own" | They are known issues, but for three that no server can prevent |
 | 21, 35, 43, 52 | The peak is late, and a starved cluster may not recover | No exception. The two issues on large clusters name these promises, and slow clients have their own |
-| 25 | A running consumer reads a deleted namesake | [Fixed](bug-a-running-consumer-reads-a-deleted-namesake.md), and the manual's excuse is gone |
+| 25 | A running consumer reads a deleted namesake | [Fixed](bugs/a-running-consumer-reads-a-deleted-namesake.md), and the manual's excuse is gone |
 | 36, 37 | A long or costly tail is refused, and Spark's cache is stale | Gone. New issue `stops-live-refuses-a-very-long-tail`; the cache has its own |
 | 41 | Time travel fails across a backfill, past 2,048 snapshots, or after a rebuild | Its words are back. New issues `stops-time-travel-across-a-backfill`, `stops-history-is-shorter-than-the-grace-period` |
 | 58 | Lent keys last 15 minutes | Gone. New issue `wrong-lent-keys-outlive-a-revocation` |

@@ -1,5 +1,7 @@
 # A shape is a program, kept in its row
 
+**Status:** stands.
+
 A consumer must get a value's exact bytes from typed columns. What lies between the values has to be stored somewhere.
 
 The first idea was a table of templates: each distinct sequence of literals gets a number, and a trie of them drives the
@@ -11,7 +13,7 @@ parser. We did not build it, for three reasons that the data showed or the promi
 - Merging would have to renumber, or a reader would need state from outside the file.
 
 So a shape is a string of two-byte ops such as "the next value of column 41, quoted, after a comma and its name"
-([format](../docs/formats/shape.md)), stored in an ordinary dictionary-encoded column.
+([format](../docs/internals/formats/shape.md)), stored in an ordinary dictionary-encoded column.
 
 | One row group of about 7,500 rows | Distinct shapes, plain | Stored, with indexes | Bytes an event |
 |---|---|---|---|

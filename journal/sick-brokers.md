@@ -1,5 +1,7 @@
 # Finding a broker that is much slower than its peers
 
+**Status:** replaced by [vitals](vitals.md).
+
 **The problem.** With one machine of four 200 ms slower, the whole cluster's p99 was 3 to 10 s for as long as it lasted. Routing followed traffic alone.
 Results are in [slow-nodes.md](runs-other.md#slow-nodes).
 

@@ -1,5 +1,7 @@
 # Open faults and leads that have no test
 
+**Status:** a list, and no decision.
+
 The [known issues](../docs/reference/known-issues.md) each have a test. These have none yet, so they are not on that list. None is known to be fixed. Some promises are [not settled](settling-the-promises.md#not-settled) either.
 
 ## Seen, and not explained
@@ -31,11 +33,11 @@ The first two rows fit two bugs of groups that have since been fixed: a static m
 ## Tests that failed on a starved machine
 
 In one whole run the load was over 200, and the host took half of the cores. These failed there, and no other cause was found: `TestAReplayGoesToASpareAndBackAndOutlivesTheSpare`, `TestEnginesReadASecuredClusterAsAnOrdinaryUser`,
-`TestAHealthyClusterAndACleanStopLogNoWarning`, `TestEveryKafkaAPIRefusesStrangersAndUsersWithoutRights`, `TestDebeziumFollowsPostgresThroughAKilledBrokerAndANewTable`, `TestAHoarderIsRefusedAndOthersGoOn`,
+`TestAHealthyClusterAndACleanStopLogNoWarning`, `TestEveryKafkaAPIRefusesUnauthenticatedClientsAndUsersWithoutRights`, `TestDebeziumFollowsPostgresThroughAKilledBrokerAndANewTable`, `TestAHoarderIsRefusedAndOthersGoOn`,
 `TestNoDamageReachesAClientOrATable` (no round of probes was answered in 90 s) and `TestKafkaJSSetsEveryOffsetThoughItsCoordinatorIsStopped` (its member had not left).
 
 At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledgedEventWithOrWithoutCompactors`, `TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty` and `TestEnginesFindAFieldsNameOnlyOnAColumnWithAllItsValues` (a registry write took over 5 s).
-`TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted` failed there twice; in the run that was read, its tables did not catch up in time. See [what the suite does about it](bug-the-suite-starves-its-heaviest-tests.md).
+`TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted` failed there twice; in the run that was read, its tables did not catch up in time. See [what the suite does about it](bugs/the-suite-starves-its-heaviest-tests.md).
 At a load of 300 to 420, `TestFranzGosOwnTests` with the race detector failed in one of its first three runs: three creations of topics got `REQUEST_TIMED_OUT`. The likely cause, by reading and from deletions logged 0.4 s apart: when the catalog is slow, each deletion holds its broker's turn through a gap of up to 0.5 s, and a creation waits only 8 s behind them. It was not reproduced, and no fix was tried.
 
 ## Understood
@@ -49,7 +51,7 @@ At a load of 300 to 420, `TestFranzGosOwnTests` with the race detector failed in
 - A slow consumer that reconnects for every fetch may never get a partition's backlog.
 - A broker's budgets add up to about 1.5 times its memory, though a mixed load at 512 and 1,024 MiB stayed within it.
 - In the work that is set aside, a lost zone took about 70 s, and a capped link delayed everybody. Today's code may do the same.
-- A broker that was out of the routing for under two seconds [forgets that](bug-a-broker-removes-the-evidence-of-its-absence.md), if all the others also leave before it is back.
+- A broker that was out of the routing for under two seconds [forgets that](bugs/a-broker-removes-the-evidence-of-its-absence.md), if all the others also leave before it is back.
 - PyIceberg reads a null list of structs as empty. DuckDB 1.5.5 hangs on expired keys.
 - The mark of a deleted topic is not certain to be stored, and a table with no root gets none.
 - Damage to both copies of the counter of producer ids, or to the generation and the horizon together, needs a restore. So does a damaged value that was written as a new revision.

@@ -1,5 +1,7 @@
 # Brokers that die, and brokers that go silent
 
+**Status:** stands.
+
 **The problem.** When a machine was cut off, events waited 50 s, which is more than one client timeout, and acknowledgements fell to a fifth though a quarter of the brokers were gone.
 The routing had dropped it within three seconds. The clients did not know. Results are in [slow-nodes.md](runs-other.md#slow-nodes).
 

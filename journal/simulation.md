@@ -1,5 +1,7 @@
 # Simulating whole clusters
 
+**Status:** stands.
+
 **Problem.** `tarn chaos` makes one fault in three seconds on a whole machine. A race between two rare faults needs thousands of runs.
 
 **Choice.** Run the real brokers and compactors, and the very clients and checker of `tarn load`, in a `testing/synctest` bubble.

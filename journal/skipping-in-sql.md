@@ -1,5 +1,7 @@
 # Fetching less than a file in `tarn sql`
 
+**Status:** stands.
+
 ## The problem
 
 [`tarn sql` fetched whole columns](embedded-sql.md) of every file that it could not skip, and read across every gap of under 512 KiB. At `0abc5be`, one

@@ -1,5 +1,7 @@
 # A member asks for the leadership when it would commit four times as fast
 
+**Status:** stands.
+
 **Problem.** Raft replaces only a silent leader. One that answers heartbeats, but whose disk takes 400 ms to sync, adds that to every acknowledgement.
 
 | Option | For and against |

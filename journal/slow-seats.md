@@ -1,5 +1,7 @@
 # A stalling sequencer hands over at once, and only a starved writer is claimed late
 
+**Status:** stands.
+
 **The problem.** Claims are committed in order. On the fleet a seat that had lost half its CPU made its mates' claims wait 520 ms at p99.
 If it also sequenced, every claim and commit of the cell went through its stalls. Routing replaces such a seat, but only after seconds.
 

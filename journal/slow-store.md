@@ -1,5 +1,7 @@
 # When the store is slow, the queue stays in the node
 
+**Status:** stands.
+
 ## The problem
 
 [overloaded-store](overloaded-store.md) stopped retries from feeding a long queue, but nothing limited first attempts. Once the store's queue is
@@ -48,7 +50,7 @@ A window cannot tell delay from a queue. With every request 1.7 s late and no li
 | Held back at 1.5 s | 2,533 / 6,391 | grows without end |
 | **Held back at 3 s** | 2,541 / 5,603 | 38 s |
 
-We chose 3 s. The lower threshold (a3c1c88) does better in a deep overload, but stops tables on a store that is only slow. Beyond 3 s this one did too, until [it learned the store's delay](bug-late-store-stalls-tables.md).
+We chose 3 s. The lower threshold (a3c1c88) does better in a deep overload, but stops tables on a store that is only slow. Beyond 3 s this one did too, until [it learned the store's delay](bugs/late-store-stalls-tables.md).
 
 At first tables stopped at 3 s as well, since one slow call counted as "all slow" when none was *quick*. It now takes four in a row.
 

@@ -1,5 +1,7 @@
 # Making thousands of small tables cheap
 
+**Status:** stands.
+
 ## The problem
 
 `many-tables` has 2,000 tables, and so 267 folds and commits a second. On an overloaded machine they lagged by 25 to 38 s. Whatever a commit

@@ -1,5 +1,7 @@
 # Producers' sockets are read once a flush
 
+**Status:** stands.
+
 ## The problem
 
 With every broker taking writes, a request holds about three events. In the fleet's shape a broker spent 44 µs on an

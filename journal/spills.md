@@ -1,5 +1,7 @@
 # When tables stop: spills, and a limit to the backlog
 
+**Status:** stands.
+
 ## The problem
 
 An entry is all that says which bytes are which offsets, until a table has its events. At 1.5M events/s the catalog is written at 5.6 MB/s
@@ -52,7 +54,7 @@ in the table seven minutes after two compactors had come back.
 
 We had not expected the last. Each checkpoint rewrites a key that grows to 55 kB, and etcd keeps recent Raft entries in memory by their number and not
 their size. The database file reached about 3 GB too. A real outage writes at a fifth to two fifths of that rate, which we did not run. The Kubernetes
-manifest gave a member 8 GiB, and now gives it 16. Keeping the list of spills in the store would remove the cause. Those entries have since been [bounded in bytes](bug-member-memory-has-no-bound.md).
+manifest gave a member 8 GiB, and now gives it 16. Keeping the list of spills in the store would remove the cause. Those entries have since been [bounded in bytes](bugs/member-memory-has-no-bound.md).
 
 ## What went wrong
 

@@ -1,5 +1,7 @@
 # shred, evolve and infer
 
+**Status:** stands.
+
 **The problem.** `format/shred` had over 15,000 lines. The code that relates a schema's versions shared a package with the walks over bytes, and could reach every field of a Shredder. In two places it did:
 it built half a Shredder's `fill` to check a Fill, and it read which plan a Shredder had followed.
 

@@ -1,5 +1,7 @@
 # Letting the kernel hold the console's SQL
 
+**Status:** stands.
+
 ## The problem
 
 The console's SQL relied on DuckDB's settings and on a check that a statement is a query. But DuckDB allows `COPY` inside `WITH`, and a function can run
@@ -22,6 +24,6 @@ it by what it writes in that time. The network is still held by DuckDB alone: th
 
 ## What went wrong
 
-- A query whose server died could no longer remove its folder, since that takes a right on the parent. It was allowed to remove empty folders there, until [another process took that over](bug-sql-box-names-threads-mappings.md).
+- A query whose server died could no longer remove its folder, since that takes a right on the parent. It was allowed to remove empty folders there, until [another process took that over](bugs/sql-box-names-threads-mappings.md).
 - In the same change the catalog's client port became Tarn's own on open clusters too, so that it can refuse browsers. That exposed a bug which secured members had
   always had: one that was asked to stop before it had a leader waited for ever in `grpc.Server.Stop`. `TestAMemberStopsWhenAskedInAnyState` had only run on open ones.

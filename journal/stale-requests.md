@@ -1,5 +1,7 @@
 # One rule for requests that their clients have given up on
 
+**Status:** partly. The rule stands. [staleness-is-one-value](staleness-is-one-value.md) and [closing-for-a-late-request](closing-for-a-late-request.md) cover cases that it left.
+
 **The problem.** A request can lie at a broker that is paused or cut off. Its client gives up, has another broker do the work, and goes on.
 Carried out then, the request deletes a newer topic, undoes a later commit, or stores an old batch. No Kafka request says how old it is.
 
@@ -14,7 +16,7 @@ reconnect, and was given a rebalance at every reconnect to prevent that. A Saram
 
 | Option | Outcome |
 |---|---|
-| More exceptions | That was the history: [K2](bug-k2-old-request-after-a-refusal.md), [dropped seeks](bug-kafkajs-drops-a-seek.md), [late changes](bug-late-change-destroys-newer-events.md). A commit that a proxy held back and a healthy seek are the same bytes, so it has no end |
+| More exceptions | That was the history: [K2](bugs/k2-old-request-after-a-refusal.md), [dropped seeks](bugs/kafkajs-drops-a-seek.md), [late changes](bugs/late-change-destroys-newer-events.md). A commit that a proxy held back and a healthy seek are the same bytes, so it has no end |
 | No fence, as in Kafka | Not built. A paused Kafka broker loses its role; a Tarn broker can have any role back at once, so it would carry out what Kafka refuses |
 | Check a lease before every request | Not built. It takes a read of the catalog each second from each writer, and stops producers whenever reads are slow |
 | **Close what was open through an absence** | Chosen |
@@ -46,6 +48,6 @@ It answers what it has begun, and closes them. To a client that is a restart. No
 By itself it ends the failed admin calls (0 of 8, with the same two librdkafka clients), KafkaJS's dropped seeks and extra rebalances, and Sarama's exemption. A healthy broker reads the routing once for each
 admin change, and once for each connection and topic that is newer than it.
 
-- A commit or deletion that a proxy or the network holds back, while the broker is never away, was carried out as in Kafka. [A later fix](bug-a-request-outlasts-a-cut.md) narrows that to proxies.
+- A commit or deletion that a proxy or the network holds back, while the broker is never away, was carried out as in Kafka. [A later fix](bugs/a-request-outlasts-a-cut.md) narrows that to proxies.
 - After a pause of over two seconds all of a broker's clients reconnect.
 - A cut-off that no other broker sat out is still not noticed.

@@ -1,5 +1,7 @@
 # What a broker does with rights that it cannot confirm
 
+**Status:** stands.
+
 ## The problem
 
 Users and ACLs are in the catalog, and each broker has a copy. Everywhere else in Tarn a stale copy is harmless, because the
@@ -16,7 +18,7 @@ Only the third was built. The others were ruled out by reasoning, not by measure
 | Ask the catalog before each request | Never | A round trip in every produce and fetch, and no reads during an election |
 | A lease | 30 s at most | One small read every 10 s for each broker; a clock reading for each request |
 
-The lease counts from before the read that renews it, on the monotonic clock, so a paused broker wakes up with none ([and on the time of day](bug-lease-outlasts-a-suspend.md), for a suspend). It is long
+The lease counts from before the read that renews it, on the monotonic clock, so a paused broker wakes up with none ([and on the time of day](bugs/lease-outlasts-a-suspend.md), for a suspend). It is long
 enough for several elections. Writes have stopped long before it ends.
 
 ## Neither yes nor no
@@ -25,7 +27,7 @@ Stock clients treat `SASL_AUTHENTICATION_FAILED` and the authorization errors as
 catalog outage of a minute would have ended every producer in the company. So "cannot tell" is a third outcome, `ErrStale`, and on
 the Kafka port it is a closed connection with no reply. For the same reason no login is refused before the catalog has been asked: a
 user made through one broker logs in at another a millisecond later. ACLs were at first not confirmed like that, since a refused producer
-would then cost a catalog read for each request. [Now they are](bug-a-cut-off-broker-denies-a-new-right.md).
+would then cost a catalog read for each request. [Now they are](bugs/a-cut-off-broker-denies-a-new-right.md).
 
 ## What we missed at first
 

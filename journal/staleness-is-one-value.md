@@ -1,6 +1,8 @@
 # A change's staleness is one value
 
-**The problem.** A broker cannot see a close behind more unread requests than its socket takes. A long admin request then [ran to its end](bug-a-change-outlives-its-client.md),
+**Status:** stands.
+
+**The problem.** A broker cannot see a close behind more unread requests than its socket takes. A long admin request then [ran to its end](bugs/a-change-outlives-its-client.md),
 and could delete newer records or offsets, or put back an older setting, user or quota. Whether a request was still wanted had also come to have three separate vetoes.
 
 **How we knew.** A test that was expected to fail closed behind 256 KiB, and the change was made.

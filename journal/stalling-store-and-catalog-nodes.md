@@ -1,5 +1,7 @@
 # A late GET asks for the twin, and the catalog leaves members that stall briefly
 
+**Status:** stands.
+
 **Problem.** A store node or a catalog member that loses half its CPU in short stalls should be passed over within 5 s, as [a seat is](vitals.md). The existing rules were made for nodes that are slow all the time.
 
 All figures are the median of each second's p99 from send to consume, at 20,000 events/s in three zones with four store nodes. Calm is about 400 ms.

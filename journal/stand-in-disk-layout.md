@@ -1,5 +1,7 @@
 # How the stand-in store lays out its disk
 
+**Status:** stands.
+
 ## The problem
 
 The stand-in must never be the reason that a measurement is slow: it should carry 400 MB/s and a few thousand requests a second

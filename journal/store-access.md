@@ -1,5 +1,7 @@
 # How readers get at the store
 
+**Status:** partly. Temporary keys stand. Spark and Flink get signatures in their place ([remote-signing](remote-signing.md)).
+
 ## The problem
 
 Engines read table files from the bucket themselves, and the catalog used to give them the brokers' keys. Those open every segment,

@@ -1,5 +1,7 @@
 # A fence between writers and the sweep
 
+**Status:** stands.
+
 ## The problem
 
 Objects are written first and named in the catalog later, so an unnamed object may be rubbish or may be about to be committed.

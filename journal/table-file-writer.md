@@ -1,5 +1,7 @@
 # Writing Parquet from column vectors, not through a row API
 
+**Status:** partly. The writer stands. Folded files are compressed less ([encoding-twice](encoding-twice.md)).
+
 Folding is the largest single cost in Tarn: the whole cluster has 10 µs for an event, and this is the only place that
 looks at every field.
 

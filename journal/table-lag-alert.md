@@ -1,5 +1,7 @@
 # Who measures a table's lag
 
+**Status:** stands.
+
 **The problem.** The only figure for lag was `tarn_commit_lag_seconds`, which a compactor records as it commits. A table that does not
 commit records nothing, so the worst case looked like an idle cluster.
 

@@ -1,5 +1,7 @@
 # Where the compactor's CPU goes, and what did not remove it
 
+**Status:** stands.
+
 At scale 0.45 the [baseline](baseline.md) fills 32 cores, and its compactors take 11.4 µs an event. A profile at scale
 0.15 (busy machine, so only shares): splitting values 21%, rendering them back to compare 8%, encoding folded files 16%,
 merging 22%, reading blocks 8%, manifests 4%. No function has over 6%. It allocates 14 GB in 40 s, which we took for the

@@ -1,5 +1,7 @@
 # A call that straggles is made again under another name
 
+**Status:** stands.
+
 ## The problem
 
 An object's name decides which node of the store holds it. If that node hangs, so do all hedges and retries, until the call's 30 s are over.

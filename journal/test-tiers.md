@@ -1,5 +1,7 @@
 # Two tiers of tests
 
+**Status:** stands.
+
 **The problem.** `make test` took 99 minutes on two cores, and needed Python, Java, Maven and Node.js. It is to take 15 at most, build included, with only Go and a C compiler.
 
 **Where the time went.** Most tests on real processes take under 3 s of a core and otherwise wait, yet two cores ran one cluster at a time, with the race detector. Compiling and linking

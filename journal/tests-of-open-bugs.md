@@ -1,5 +1,7 @@
 # Open bugs keep the scripts that showed them
 
+**Status:** stands.
+
 **The problem.** Independent testing left some sixty open bugs, each with a script on real processes. Every open bug must have a test that is expected to fail, and a line in the README.
 
 | Option | |

@@ -1,5 +1,7 @@
 # A manual by task, with a budget
 
+**Status:** partly. The layout and the budget stand. The stored formats have since moved under `docs/internals/`.
+
 ## The problem
 
 The README and `docs/` had grown to 98,000 words, with 109 commit hashes and 416 names of tests. The README's speed figures came from seven commits, none of them the present one.

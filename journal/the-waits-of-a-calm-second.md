@@ -1,5 +1,7 @@
 # The waits of a calm second: closer flushes are the best buy, and the bill has room for few
 
+**Status:** stands.
+
 **The problem.** At the peak a usual second has a p99 of 623 ms, the aim is 500, and [the limit](where-the-time-goes.md) is 322. Seats compute a quarter of the time.
 
 ## What the stages are

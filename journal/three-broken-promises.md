@@ -1,5 +1,7 @@
 # Three broken promises, explained or not
 
+**Status:** a record of runs.
+
 [A check from outside](set-aside/promise-check-of-the-new-features.md) broke promises 20, 30 and 43 once each, with librdkafka, and kept no requests or stacks. Transactions were suspected of all three.
 
 ## 20 and 30: a member read offsets 0 and 1 again

@@ -1,5 +1,7 @@
 # Three sightings in which Tarn's answers were right
 
+**Status:** a record of runs.
+
 ## Kafka's `testFetchOutOfRangeOffsetResetConfigLatest` failed once at a load of 140
 
 The test seeks beyond the end, polls for 50 ms, writes ten more events, and polls for 50 ms again. It wants offset 10. If the reset takes longer than the first poll, it goes to the new end, 20, which is right.

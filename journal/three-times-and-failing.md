@@ -1,5 +1,7 @@
 # Three times the peak, ten times the counts, and machines that fail
 
+**Status:** a record of runs.
+
 **The questions,** written before the runs. One machine carries a sixth of the peak and a tenth of `tenfold`'s counts, and cannot cut one node's power or link while the others run at full speed.
 
 1. Do the fixes for slow seats hold at the peak, with the hosts as they come?

@@ -1,9 +1,11 @@
 # An event is marked if its timestamp type is not its topic's first
 
+**Status:** stands.
+
 ## The problem
 
 `message.timestamp.type` can be changed, and Kafka keeps the type with each batch. Tarn [did not store it](log-append-time.md), so a change relabelled older events.
-Level 5 [noted the time](bug-older-events-are-called-log-append-time.md) of a change to `LogAppendTime`. That failed for postdated events, as a test showed, and for every change back.
+Level 5 [noted the time](bugs/older-events-are-called-log-append-time.md) of a change to `LogAppendTime`. That failed for postdated events, as a test showed, and for every change back.
 
 ## Options
 

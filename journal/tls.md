@@ -1,5 +1,7 @@
 # TLS and ACLs on the hot path
 
+**Status:** partly. The relay that it mentions is gone. The rest stands.
+
 ## What they cost
 
 `tarn load --scale 0.04 --duration 30s --seed 1` (60,000 events/s) on a plain `tarn up`, and on `tarn up --secure` as a user with 203 ACLs,

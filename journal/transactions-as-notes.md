@@ -1,11 +1,13 @@
 # Transactions reach the bucket as notes
 
+**Status:** stands.
+
 ## The problem
 
 A decision counts only once the bucket has it. As [first built](transactions.md), the bucket got it through an image of the transcript, and so did a transaction's offsets.
 An image lists the whole catalog, and one node writes them one after another. So a commit slowed with the catalog's size. No run had both 2,000 commits a second and a median under 300 ms.
 
-Meanwhile plain commits had gained [notes](../docs/formats/group.md#notes), checks for recreated topics, and rights that count at the commit. Staged offsets had none of these.
+Meanwhile plain commits had gained [notes](../docs/internals/formats/group.md#offset-records), checks for recreated topics, and rights that count at the commit. Staged offsets had none of these.
 
 ## Options
 

@@ -1,5 +1,7 @@
 # The catalog's changes go into the bucket four times a second
 
+**Status:** partly. The log stands, now called the catalog log, in two halves ([two-transcripts](two-transcripts.md)). No event waits for it any more ([writing-with-claims](writing-with-claims.md)).
+
 ## The problem
 
 An outside test destroyed the catalog and restored it. With healthy compactors 12 of 458 acknowledged events were lost. With compactors stopped for 30 s it was 355 of 450, since only they

@@ -1,5 +1,7 @@
 # Taking deleted records out of the table
 
+**Status:** stands.
+
 ## The problem
 
 DeleteRecords moved only the stream's start. Kafka Streams gives its repartition topics no retention and purges them that way, so their tables grew for ever.

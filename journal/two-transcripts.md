@@ -1,5 +1,7 @@
 # Keys and entries have a transcript each
 
+**Status:** partly. The two halves stand. Offset commits no longer depend on them ([offset-records](offset-records.md)).
+
 ## The problem
 
 One node copied all entries and all other keys into one image, up to ten times a second, and listed the bucket after each. At 200 brokers it managed about one a second.

@@ -1,5 +1,7 @@
 # Who folds the tail of a union read
 
+**Status:** partly. The reuse of files stands. A large tail goes to the compactors ([large-tails](large-tails.md)), and spares fold the rest ([live-stragglers](live-stragglers.md)).
+
 ## The problem
 
 A union read must hold every acknowledged event, in Parquet, before the catalog answers: engines need each file's exact size.

@@ -1,5 +1,7 @@
 # What `SELECT *` shows
 
+**Status:** stands.
+
 ## The problem
 
 A table's Iceberg schema was its files' columns in their order: ten of Tarn's, the binary shape among them, and then the user's. On a laptop's screen

@@ -1,5 +1,7 @@
 # Which schema reads a value
 
+**Status:** partly. The rule for foreign ids stands. A setting replaced the trials of versions ([names-follow-the-decoder](names-follow-the-decoder.md)).
+
 **Problem.** Two faults pulled in opposite directions. A refund that carried an id from the company's own registry appeared as a tip, since in Tarn's registry that id was another topic's schema of
 the same layout. And values from KafkaJS, which writes no message index, or from Vector, which writes no id, had only null columns.
 

@@ -1,5 +1,7 @@
 # A seat's lasting delay is set against its peers' peaks
 
+**Status:** stands.
+
 **Problem.** At the peak one machine in 40 always loses half its CPU, and it kept its share of the events. The probe rounds of
 [bounded-health-checks](bounded-health-checks.md) judged one of its five brokers slow. Under overload they did harm: they compared busy writers with idle spares, and cells
 acknowledged 5,700 and 6,000 events/s with them, against 12,700 and 10,300 without. A seat must leave a slow machine within 5 s.

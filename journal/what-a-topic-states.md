@@ -1,5 +1,7 @@
 # A topic behaves as its settings state
 
+**Status:** stands.
+
 ## The problem
 
 Three reports from ordinary use, each reproduced on a healthy cluster.

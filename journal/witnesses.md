@@ -1,8 +1,10 @@
 # A restore closes a gap on the word of a living broker
 
+**Status:** stands.
+
 ## The problem
 
-A restore finds a band's claim, and not the one before it. Either that segment never arrived, and nobody has seen the offsets. Or both were acknowledged, and the first was lost. [The bucket is the same](bug-what-no-restore-can-see.md), so the restore left a hole.
+A restore finds a band's claim, and not the one before it. Either that segment never arrived, and nobody has seen the offsets. Or both were acknowledged, and the first was lost. [The bucket is the same](bugs/what-no-restore-can-see.md), so the restore left a hole.
 We had put that down to brokers that die with the catalog. But the outside check got holes of 6 and 7 offsets in two scenarios with every broker alive: a broker that finds its catalog replaced exits, and drops the uploads that are under way.
 
 The same blindness has another side. If the very newest segment is lost, nothing says that it existed, and its offsets are given out again.
@@ -15,7 +17,7 @@ The same blindness has another side. If the very newest segment is lost, nothing
 | An exiting broker finishes its uploads | Unless an upload fails | No | Argued. A failed upload is cut by an opener, which a lost catalog never commits |
 | The writer says that its PUT failed | | No | No proof: the PUT may have landed, and been committed by a later claim |
 | The restore asks the brokers | While they run | While they run | They exit long before an operator comes, and the restore does not know their addresses |
-| An object between commit and acknowledgement | Always | Always | One more round trip for every event, which [broke the promised second](bug-what-no-restore-can-see.md) |
+| An object between commit and acknowledgement | Always | Always | One more round trip for every event, which [broke the promised second](bugs/what-no-restore-can-see.md) |
 | **A broker leaves a statement in the bucket as it exits** | If the band's sequencer lives | If anybody who saw the commit lives | One PUT for each broker, and nothing before |
 
 ## The choice

@@ -1,5 +1,7 @@
 # Features and speed work were set aside
 
+**Status:** partly. Transactions, `latest`, erasure, the Helm chart and log buckets have come back. [The index](README.md#set-aside) says what has not.
+
 **The problem.** After `8a7b0f77`, a large body of work added transactions, `latest`, erasure, undelete, publishing, a Helm chart, other clouds, and tuning of the write path. It failed CI twice, and broke four promises in its own check.
 Meanwhile independent testing of `8a7b0f77` found bugs that lose data or answer wrongly in plain use, and that work fixed none of them.
 

@@ -1,5 +1,7 @@
 # One interface to the write path, and one place that names clients
 
+**Status:** partly. The interface stands. The relay is gone, and package `habit` is now `quirk`.
+
 **The problem.** The Kafka server reached the write path through three methods of the relay, and told it of clients by three flags whose meaning was "KafkaJS" or "Sarama". Some 25 files of the server named a client, and six fields of a connection said which it was.
 The write path is to be replaced, and nothing said what a new one must keep.
 

@@ -1,5 +1,7 @@
 # A writer gets its claims before the PUT, and waits for nothing after the commit
 
+**Status:** partly. Claims before the PUT stand. [open-flushes](open-flushes.md) removed the store of spare twins.
+
 **The problem.** An acknowledgement waited for a PUT, a commit, and then for one node to copy the whole cluster's commits into the bucket ([transcript](transcript.md)).
 That last wait was half of the time. Producers used up their five requests meanwhile, so consumers were late too.
 

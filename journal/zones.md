@@ -1,5 +1,7 @@
 # Keeping clients in their zone
 
+**Status:** partly. The zone in the client id stands. Zones no longer race for a lane: each has a seat in a cell ([cells](cells.md)), with one [sequencer](sequencer.md).
+
 ## The problem
 
 Traffic between zones costs more than the store does. Kafka can keep a consumer in its zone, but a producer must reach the leader.

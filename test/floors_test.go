@@ -21,7 +21,7 @@ var floors = []string{"base", "storage", "format", "state", "table", "stream", "
 // doors are the only packages that may import the clients of durable storage.
 var doors = map[string][]string{
 	"github.com/aws/": {"storage/objstore", "dev/", "lab/"},
-	"go.etcd.io/":     {"storage/catalog", "node/catalogserver", "dev/", "lab/"},
+	"go.etcd.io/":     {"storage/catalog", "node/catalogserver", "node/etcddisk", "dev/", "lab/"},
 }
 
 // The rule is for the program. A test may import what it needs to set its scene.
@@ -64,7 +64,7 @@ func TestPackagesImportOnlyFromFloorsBelow(t *testing.T) {
 // catalog holds no cluster yet.
 var unfenced = []string{
 	"state/cluster/", "node/broker/config.go", "node/compactor/compactor.go", "node/catalogserver/", "dev/up/", "cli/check/", "lab/", "table/tabletest/", "ingest/pathtest/",
-	"lane/lanetest/", "/restore/", "recovery/backup/visit.go", "recovery/repair/repair.go", "state/groupstore/restore.go",
+	"lane/lanetest/", "cataloglog/logtest/", "/restore/", "recovery/backup/visit.go", "recovery/repair/repair.go", "state/groupstore/restore.go",
 }
 
 var writableCatalog = regexp.MustCompile(`\bcatalog\.(Catalog|Etcd|Memory)\b`)

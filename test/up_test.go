@@ -123,7 +123,7 @@ func TestStatusWaitsForAClusterThatHasNotBegunToStart(t *testing.T) {
 	t.Parallel()
 	f := newUpFolder(t)
 	f.wantRefusal(f.tarn("status", "--wait", "1s"), "no running cluster")
-	status := f.tarn("status", "--wait", harness.Patience.String())
+	status := f.tarn("status", "--wait", harness.Timeout.String())
 	status.Stderr = t.Output()
 	if err := status.Start(); err != nil {
 		t.Fatal(err)

@@ -16,7 +16,7 @@ import (
 const (
 	partitionsPerMember = 2
 	sessionTimeout      = 10 * time.Second
-	patience            = 3 * time.Minute
+	timeout             = 3 * time.Minute
 )
 
 // A crowd is a group of stock consumers, and who has which partition.
@@ -141,7 +141,7 @@ func (c *crowd) settled(left int) bool {
 
 // commitUntil commits another group's offset again and again, and returns the times in order.
 func (c *crowd) commitUntil(ctx context.Context, admin *kadm.Client, done func() bool) (times []time.Duration, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for len(times) == 0 || !done() {
 		var offsets kadm.Offsets

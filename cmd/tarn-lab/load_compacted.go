@@ -32,7 +32,7 @@ func (c *loadCmd) runCompacted(ctx context.Context, target load.Config, log *slo
 		Topic: fmt.Sprint("accounts_", time.Now().UnixMilli()), Partitions: int32(cmp.Or(c.Partitions, compactedPartitions)),
 		Keys: cmp.Or(c.Keys, int(c.Scale*compactedKeys)), Rate: cmp.Or(c.Rate, c.Scale*compactedRate), Seed: seedOr(c.Seed),
 		HotKeys: c.KeyChoice == "hot", TombstoneShare: 0.01, TombstoneRetention: time.Minute,
-		ReplayEvery: max(c.Duration/4, time.Second), Patience: 10 * time.Minute, Violate: checker.Violate,
+		ReplayEvery: max(c.Duration/4, time.Second), StallTimeout: 10 * time.Minute, Violate: checker.Violate,
 	})
 	if err != nil {
 		return err

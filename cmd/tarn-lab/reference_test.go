@@ -10,6 +10,6 @@ import (
 
 func TestPageOfFlagsIsCurrent(t *testing.T) {
 	parser := kong.Must(&cli{}, kong.Name("tarn"), kong.DefaultEnvars("TARN"))
-	const introduction = "Both hand over to the program `tarn-lab`. See [How Tarn is checked](../internals/testing.md)."
-	reference.Check(t, "flags-lab.md", reference.Flags("Flags of tarn load and tarn chaos", introduction, parser.Model))
+	const introduction = "Both hand over to the program `tarn-lab`. See [How Tarn is checked](testing.md)."
+	reference.Check(t, "internals/flags-lab.md", reference.Flags("Flags of tarn load and tarn chaos", introduction, parser.Model))
 }

@@ -21,7 +21,7 @@ type catalogCmd struct {
 	Admin      string            `default:"127.0.0.1:9642" help:"Address for metrics, health, profiles and the recovery override."`
 	QuotaMib   int64             `default:"8192" help:"Size of the database, in MiB, at which writes are refused."`
 	// Lets a single member start on a disk of format level 1 or 2; there is no measured gain. Off because damage to such a
-	// disk's position can skip a write unnoticed. Turn it on for that one start. See journal/bug-catalog-wrong-position.md.
+	// disk's position can skip a write unnoticed. Turn it on for that one start. See journal/member-bookmarks.md.
 	TrustOldDisk bool `help:"Go on from a disk of format level 1 or 2 although no other member serves. Needed once, to upgrade a single member."`
 
 	importFlags

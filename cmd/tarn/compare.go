@@ -23,7 +23,7 @@ type compareCmd struct {
 	Ignore string   `env:"-" placeholder:"REGEXP" help:"The whole names of topics and groups that stay behind."`
 
 	// Both are off so that the command only reads, and passes only an exact copy. The guide says when to turn
-	// each on. They have no gain to measure. See journal/bug-migration-guide-leaves-events-behind.md.
+	// each on. They have no gain to measure. See journal/compare-before-switching.md.
 	AddOffsets    bool `env:"-" help:"Start a group at the oldest event wherever it has an offset only on the old cluster."`
 	AcceptRepeats bool `env:"-" help:"Pass groups that would read some events again."`
 

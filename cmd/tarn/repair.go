@@ -21,7 +21,7 @@ import (
 
 type repairCmd struct {
 	// Shows the damage and the plan without a write; there is no measured gain. Off because a repair is safe, and is
-	// run to mend. Turn it on to look first. See journal/repair.md.
+	// run to fix. Turn it on to look first. See journal/repair.md.
 	DryRun bool `help:"Change nothing, and say what would be done."`
 	// Lets a table and its consumers go on past events that are gone; that gain was not measured. Off because a hole
 	// is for good, and an object may yet be put back. Turn it on once a plain repair has named the offsets and no copy
@@ -51,18 +51,18 @@ func (c *repairCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Cont
 		}
 		report, err := repair.Run(ctx, cfg)
 
-		// A repair must not say that all is well while the check finds what it does not know to mend.
+		// A repair must not say that all is well while the check finds what it does not know how to fix.
 		if err == nil && report.Violations == 0 && len(c.Topic) == 0 {
 			var audit *check.Report
 			audit, err = check.Run(ctx, check.Config{Catalog: cat, Store: store, Bucket: bucket, Depth: check.Names})
 			for _, v := range audit.Found {
-				report.Unmended = append(report.Unmended, repair.Problem{In: v.In, What: v.What})
+				report.Unrepaired = append(report.Unrepaired, repair.Problem{In: v.In, What: v.What})
 			}
 			report.Violations += audit.Violations
 		}
 		if err != nil {
 			// What was done is told, but one that is not finished must not print a verdict.
-			if len(report.Mended)+len(report.Accounts) > 0 {
+			if len(report.Repaired)+len(report.Accounts) > 0 {
 				fmt.Fprint(os.Stderr, report.Summary())
 			}
 			return fmt.Errorf("the repair is not finished; it is safe to run it again: %w", err)

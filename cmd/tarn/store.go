@@ -28,7 +28,7 @@ type storeCmd struct {
 	Profile string `default:"standard" enum:"none,standard,storm,spells,fast" help:"Latency and errors: none, standard, storm, spells or fast."`
 	Seed    uint64 `default:"1" help:"Seed for latency and errors."`
 	// Makes the store full before its disk is; there is no measured gain. Off because the disk's own size serves. Set
-	// it on a shared disk, or to rehearse a full store. See journal/bug-c5-full-store-stays-full.md.
+	// it on a shared disk, or to rehearse a full store. See journal/bugs/c5-full-store-stays-full.md.
 	Capacity int64 `placeholder:"BYTES" help:"Treat the disk as full at this many bytes."`
 
 	secureFlags

@@ -1,8 +1,10 @@
 # Tests that failed by chance, and what was behind them
 
+**Status:** a record of runs, on code that was [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
-**The problem.** Three whole runs in a row each failed one or two tests of 4,861, and never the same. [An earlier list](../bug-r2-tests-that-fail-now-and-then.md) has more of the kind.
+**The problem.** Three whole runs in a row each failed one or two tests of 4,861, and never the same. [An earlier list](../bugs/r2-tests-that-fail-now-and-then.md) has more of the kind.
 
 | Test, and how often | Cause | Fix |
 |---|---|---|

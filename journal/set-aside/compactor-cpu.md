@@ -1,5 +1,7 @@
 # What did not make compactors cheaper
 
+**Status:** [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The aim** was to take a compactor from 12.7 µs an event towards its floor of 6.7. **It is missed.** All that we built gains about 2% together, and is kept only as patches.

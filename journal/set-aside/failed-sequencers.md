@@ -1,5 +1,7 @@
 # What a failed sequencer costs, and two ways in which it cost everything
 
+**Status:** [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The problem.** In [the check from outside](../promise-check-on-claims.md) a band took no write for 45 s while its sequencer was paused. Other failures cost up to 5.5 s, against a target of one.

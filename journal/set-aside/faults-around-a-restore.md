@@ -1,5 +1,7 @@
 # Faults around a restore
 
+**Status:** a record of runs, on code that was [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 Each was first reproduced in virtual time, by a test that fails without its fix.

@@ -1,5 +1,7 @@
 # Machines fail at the peak
 
+**Status:** a record of runs, on code that was [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The question.** With TLS and logins, 1.5M events/s and three zones, how long are events late after each kind of fault, and is any lost?

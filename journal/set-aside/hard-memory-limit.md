@@ -1,5 +1,7 @@
 # Bulk allocations wait for the collector
 
+**Status:** [set aside](../work-set-aside.md). It came back in [memory-headroom](../memory-headroom.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The problem.** [The promise check](../promise-check-on-claims.md) saw a broker with `--memory-mib 1024` reach 1,098 MiB, on a machine with a load average of 600.

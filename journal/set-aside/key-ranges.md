@@ -1,5 +1,7 @@
 # Names that fit S3's key ranges
 
+**Status:** replaced by [key-ranges](../key-ranges.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 ## The problem

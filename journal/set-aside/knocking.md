@@ -1,5 +1,7 @@
 # Getting a turn in a band that never stands still
 
+**Status:** replaced by [knocking](../knocking.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The problem.** With brokers cut two against two, and all still reaching the catalog and the store, one pair wrote nothing to a band for 25 s. Its batches were "not written", so no sequencer had ever welcomed it.

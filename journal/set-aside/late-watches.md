@@ -1,5 +1,7 @@
 # A watch that is far behind is ended
 
+**Status:** [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The problem.** At [the peak](faults-at-the-peak.md), twelve seconds after one broker machine's link was capped, the catalog's commits took a second, and every event was late for nine.

@@ -1,5 +1,7 @@
 # A dashboard's query of `live` takes one trip to the store, and not nine
 
+**Status:** [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The problem.** DuckDB, asking each second about a topic of 3,000 events/s, took 1.3 to 2 s. Its request log showed why: all was trips of 100 ms, in a row.

@@ -1,5 +1,7 @@
 # Segments in three low-latency buckets
 
+**Status:** replaced by [log-buckets](../log-buckets.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 ## The problem

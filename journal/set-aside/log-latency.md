@@ -1,5 +1,7 @@
 # Acknowledging in 30 ms
 
+**Status:** [set aside](../work-set-aside.md). Its figures are used in [log-buckets](../log-buckets.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 ## The problem

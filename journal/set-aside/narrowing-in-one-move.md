@@ -1,5 +1,7 @@
 # Narrowing in one move
 
+**Status:** [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 ## The problem

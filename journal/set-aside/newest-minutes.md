@@ -1,5 +1,7 @@
 # Why scans of the newest minutes stay slow
 
+**Status:** [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The aim** was at most twice the time of plain Parquet. **It is missed**, and nothing was changed.

@@ -1,5 +1,7 @@
 # The promises, checked from outside with transactions, `latest`, erasure and undeleting
 
+**Status:** a record of runs, on code that was [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 [The outside check](promise-check-on-log-buckets.md) gained nine scenarios, and has 77. In its last run, **promises 20, 30, 41 and 43 broke**, in three scenarios. No acknowledged event was lost.

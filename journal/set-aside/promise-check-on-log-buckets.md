@@ -1,5 +1,7 @@
 # The promises, checked from outside with log buckets, many tables and split lanes
 
+**Status:** a record of runs, on code that was [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 [The outside check](../promise-check-on-claims.md) gained 15 scenarios, and has 68. The load is still some hundreds of events a second.

@@ -1,5 +1,7 @@
 # Publishing tables to an outside catalog
 
+**Status:** [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The problem.** A table that was registered in another catalog froze at that snapshot, and broke once the sweep had taken its files. And that catalog's clean-up could delete the only copy of the stream.

@@ -1,5 +1,7 @@
 # A node asks the kernel whether it is short of processors
 
+**Status:** [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The problem.** The fleet collapsed in every overload. We reproduced it with a quarter of everything: 50 brokers and 10 compactors on eight cores, beside other work. Every figure here is one such run, unless it says otherwise.

@@ -1,5 +1,7 @@
 # A stalled producer's flush comes early, on borrowed time, and its ceiling is named
 
+**Status:** [set aside](../work-set-aside.md). Naming the ceiling came back in [limited-producers](../limited-producers.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`, but for [the naming of ceilings](../limited-producers.md).
 
 **The problem.** A stock producer has a few small batches in flight, so the time to acknowledge sets its rate. Its events then queue in the client, and the cluster looks healthy.

@@ -1,5 +1,7 @@
 # Keys for the store, and a first run on Amazon
 
+**Status:** [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Going round an object that hangs
 
+**Status:** [set aside](../work-set-aside.md). [tables-and-a-hung-store-node](../tables-and-a-hung-store-node.md) has since met the same problem.
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The problem.** With one store node hung, [segments take other names](../copies-of-a-segment.md). But tables stood for as long as it hung, 43 to 52 s in our runs, and acknowledgements had a p99 of up to 26 s.

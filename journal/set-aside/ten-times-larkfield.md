@@ -1,5 +1,7 @@
 # Ten times Larkfield
 
+**Status:** a record of runs, on code that was [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The question.** What do 15M events/s need, on 200,000 partitions of 5,000 topics, from 50,000 producers, for 2,000 groups? That rate was never run. All the counts were, [on separate machines](tenfold-on-separate-machines.md), and missed the promised times.

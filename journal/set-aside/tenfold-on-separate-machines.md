@@ -1,5 +1,7 @@
 # All of tenfold's counts, on separate machines
 
+**Status:** a record of runs, on code that was [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The question.** Does one cluster keep every promise with 200,000 partitions, 5,000 topics, 50,000 producers and 2,000 groups, at a fiftieth of the events?

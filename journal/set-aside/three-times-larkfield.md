@@ -1,5 +1,7 @@
 # Three times Larkfield
 
+**Status:** a record of runs, on code that was [set aside](../work-set-aside.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 **The question.** Do 200 brokers and 40 compactors carry 4.5M events/s over 60,000 partitions, and recover from twice that for a minute? If not, what gives way first?

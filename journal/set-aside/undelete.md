@@ -1,5 +1,7 @@
 # Undeleting and protecting topics
 
+**Status:** [set aside](../work-set-aside.md). Protection came back in [protected-topics](../protected-topics.md), and undeleting did not.
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 ## The problem

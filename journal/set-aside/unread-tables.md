@@ -1,5 +1,7 @@
 # Tables that nobody loads commit seldom
 
+**Status:** replaced by [resting-tables](../resting-tables.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 ## The problem

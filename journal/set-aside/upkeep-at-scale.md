@@ -1,5 +1,7 @@
 # The jobs that concern a whole cluster
 
+**Status:** [set aside](../work-set-aside.md). Its sweep of tables came back in [resting-tables](../resting-tables.md).
+
 > This describes code that is [set aside](../work-set-aside.md), and is only in `972f6078`.
 
 ## The problem

@@ -153,13 +153,13 @@ func (b *bystander) work(ctx context.Context) (seen figures) {
 }
 
 func (b *bystander) produce(ctx context.Context) {
-	patient, cancel := context.WithTimeout(b.t.Context(), harness.Patience)
+	bounded, cancel := context.WithTimeout(b.t.Context(), harness.Timeout)
 	defer cancel()
 	ticker := time.NewTicker(eventGap)
 	defer ticker.Stop()
 	for ; ctx.Err() == nil; <-ticker.C {
 		began := time.Now()
-		b.client.Produce(patient, kgo.StringRecord(strings.Repeat("event ", 100)), func(_ *kgo.Record, err error) {
+		b.client.Produce(bounded, kgo.StringRecord(strings.Repeat("event ", 100)), func(_ *kgo.Record, err error) {
 			if err != nil {
 				b.t.Errorf("the bystander could not produce: %v", err)
 				return
@@ -176,7 +176,7 @@ func (b *bystander) produce(ctx context.Context) {
 // watchTable returns the longest that the table lacked an event which was acknowledged.
 func (b *bystander) watchTable(sent <-chan struct{}) (lag time.Duration) {
 	tables, rows := b.Tables(), 0
-	for deadline := time.Now().Add(harness.Patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(harness.Timeout); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		finished := false
 		select {
 		case <-sent:

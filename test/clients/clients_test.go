@@ -42,8 +42,8 @@ func java(t *testing.T, args ...string) []string {
 	return append([]string{"java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-cp", installed(t, "jars/*")}, args...)
 }
 
-func patiently(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+func withTimeout(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -181,7 +181,7 @@ func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 			consumer.await(t, sent)
 
 			admin := kadm.NewClient(c.Client())
-			coordinator := admin.FindGroupCoordinators(patiently(t), topic)[topic]
+			coordinator := admin.FindGroupCoordinators(withTimeout(t), topic)[topic]
 			harness.Must(t, coordinator.Err)
 			send(400)
 			c.Kill(fmt.Sprintf("broker-%d", coordinator.NodeID))
@@ -198,7 +198,7 @@ func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 			if client.idempotent {
 				expectOnceAndInOrder(t, log, sent)
 			}
-			harness.Eventually(t, func() error { return committedAll(patiently(t), admin, len(log)) })
+			harness.Eventually(t, func() error { return committedAll(withTimeout(t), admin, len(log)) })
 		})
 	}
 }
@@ -206,13 +206,13 @@ func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 func readLog(t *testing.T, c *harness.Cluster) map[place]string {
 	client := c.Client(kgo.ConsumeTopics(topic))
 	defer client.Close()
-	ends, err := kadm.NewClient(client).ListEndOffsets(patiently(t), topic)
+	ends, err := kadm.NewClient(client).ListEndOffsets(withTimeout(t), topic)
 	harness.Must(t, err)
 	harness.Must(t, ends.Error())
 	total := 0
 	ends.Each(func(end kadm.ListedOffset) { total += int(end.Offset) })
 	log := map[place]string{}
-	for ctx := patiently(t); len(log) < total; {
+	for ctx := withTimeout(t); len(log) < total; {
 		fetches := client.PollFetches(ctx)
 		harness.Must(t, fetches.Err())
 		fetches.EachRecord(func(r *kgo.Record) { log[place{int64(r.Partition), r.Offset}] = string(r.Value) })

@@ -37,7 +37,7 @@ func compactedEvents(t *testing.T, c *harness.Cluster) (left []event) {
 		last[key] = &kgo.Record{Topic: topic, Key: fmt.Append(nil, key), Value: fmt.Append(nil, "event-", i)}
 		records = append(records, last[key])
 	}
-	harness.Must(t, c.Client().ProduceSync(patiently(t), records...).FirstErr())
+	harness.Must(t, c.Client().ProduceSync(withTimeout(t), records...).FirstErr())
 	for _, r := range last {
 		left = append(left, event{place{0, r.Offset}, string(r.Value)})
 	}

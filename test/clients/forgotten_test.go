@@ -41,7 +41,7 @@ func TestProducersCarryOnInATopicThatIsMadeAgain(t *testing.T) {
 	}
 
 	send(0)
-	_, err := kadm.NewClient(c.Client()).DeleteTopic(patiently(t), topic)
+	_, err := kadm.NewClient(c.Client()).DeleteTopic(withTimeout(t), topic)
 	harness.Must(t, err)
 	c.CreateTopic(topic, partitions)
 	send(1)

@@ -31,7 +31,7 @@ func TestKafkaJSSetsEveryOffsetThoughItsCoordinatorIsStopped(t *testing.T) {
 		_, err := fmt.Fprintln(admin.input, offset)
 		harness.Must(t, err)
 		harness.Eventually(t, func() error {
-			offsets, err := monitor.FetchOffsets(patiently(t), topic)
+			offsets, err := monitor.FetchOffsets(withTimeout(t), topic)
 			for _, o := range offsets[topic] {
 				if o.At == offset {
 					return nil
@@ -39,12 +39,12 @@ func TestKafkaJSSetsEveryOffsetThoughItsCoordinatorIsStopped(t *testing.T) {
 			}
 			return errors.Join(err, errors.New("no offset is set yet"))
 		})
-		coordinator := fmt.Sprint("broker-", monitor.FindGroupCoordinators(patiently(t), topic)[topic].NodeID)
+		coordinator := fmt.Sprint("broker-", monitor.FindGroupCoordinators(withTimeout(t), topic)[topic].NodeID)
 		c.Drain(coordinator)
 		c.Restart(coordinator)
 
 		admin.await(t, round+1)
-		offsets, err := monitor.FetchOffsets(patiently(t), topic)
+		offsets, err := monitor.FetchOffsets(withTimeout(t), topic)
 		harness.Must(t, err)
 		set := 0
 		for _, o := range offsets[topic] {
@@ -68,7 +68,7 @@ func TestAKafkaJSRewindOutlastsAPauseOfTheCatalog(t *testing.T) {
 	admin := start(t, []string{"node", "programs/reset_kafkajs.js"}, strings.Join(c.Info().Kafka, ","), topic)
 	monitor := kadm.NewClient(c.Client())
 	countSetTo := func(offset int64) (set int, err error) {
-		offsets, err := monitor.FetchOffsets(patiently(t), topic)
+		offsets, err := monitor.FetchOffsets(withTimeout(t), topic)
 		for _, o := range offsets[topic] {
 			if o.At == offset {
 				set++

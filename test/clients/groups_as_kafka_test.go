@@ -174,7 +174,7 @@ func beat(group, member string, epoch int32, changes ...func(*kmsg.ConsumerGroup
 		for _, change := range changes {
 			change(req)
 		}
-		resp, err := req.RequestWith(patiently(s.t), s.newest)
+		resp, err := req.RequestWith(withTimeout(s.t), s.newest)
 		harness.Must(s.t, err)
 		return answer(resp.ErrorCode, min(resp.MemberEpoch, 1))
 	}
@@ -198,7 +198,7 @@ func (f *follower) step(s *subject, epoch int32) {
 	if len(f.owned) > 0 {
 		req.Topics = append(req.Topics, kmsg.ConsumerGroupHeartbeatRequestTopic{TopicID: f.topic, Partitions: f.owned})
 	}
-	resp, err := req.RequestWith(patiently(s.t), s.newest)
+	resp, err := req.RequestWith(withTimeout(s.t), s.newest)
 	harness.Must(s.t, err)
 	harness.Must(s.t, kerr.ErrorForCode(resp.ErrorCode))
 	f.epoch = resp.MemberEpoch
@@ -235,7 +235,7 @@ func commitsAcrossEpochs(s *subject) string {
 			topic.Partitions = append(topic.Partitions, kmsg.OffsetCommitRequestTopicPartition{Partition: p, Offset: 42})
 		}
 		req := &kmsg.OffsetCommitRequest{Group: "k", MemberID: a.id, Generation: epoch, Topics: []kmsg.OffsetCommitRequestTopic{topic}}
-		resp, err := s.newest.Request(patiently(s.t), req)
+		resp, err := s.newest.Request(withTimeout(s.t), req)
 		harness.Must(s.t, err)
 		said = append(said, what+": "+answer(resp.(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode))
 	}

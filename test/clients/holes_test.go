@@ -128,7 +128,7 @@ func (l *holedLog) send(partition int32, count int) {
 		records = append(records, &kgo.Record{Topic: topic, Partition: partition, Value: fmt.Appendf(nil, "event-%d", l.sent)})
 		l.sent++
 	}
-	harness.Must(l.t, l.producer.ProduceSync(patiently(l.t), records...).FirstErr())
+	harness.Must(l.t, l.producer.ProduceSync(withTimeout(l.t), records...).FirstErr())
 	for _, r := range records {
 		l.events = append(l.events, event{place{int64(partition), r.Offset}, string(r.Value)})
 	}
@@ -136,7 +136,7 @@ func (l *holedLog) send(partition int32, count int) {
 
 // skip leaves a hole at the end of a partition, and returns the new end.
 func (l *holedLog) skip(partition int32, n record.Offset) (end int64) {
-	err := l.cluster.HoleMaker(topic).Skip(patiently(l.t), partition, n, func(first record.Offset) { end = int64(first + n) })
+	err := l.cluster.HoleMaker(topic).Skip(withTimeout(l.t), partition, n, func(first record.Offset) { end = int64(first + n) })
 	harness.Must(l.t, err)
 	l.holes = l.holes.Plus(hole.Count(hole.LostCatalog, int64(n)))
 	return end
@@ -144,7 +144,7 @@ func (l *holedLog) skip(partition int32, n record.Offset) (end int64) {
 
 func (l *holedLog) awaitTable() {
 	harness.Eventually(l.t, func() error {
-		table, err := l.cluster.Tables().Read(patiently(l.t), "tables."+topic)
+		table, err := l.cluster.Tables().Read(withTimeout(l.t), "tables."+topic)
 		if err == nil && (table.Rows != int64(len(l.events)) || table.Holes != l.holes) {
 			return fmt.Errorf("the table has %d rows and holes %v, not %d and %v", table.Rows, table.Holes, len(l.events), l.holes)
 		}
@@ -153,7 +153,7 @@ func (l *holedLog) awaitTable() {
 }
 
 func (l *holedLog) makeHoles() {
-	c, ctx := l.cluster, patiently(l.t)
+	c, ctx := l.cluster, withTimeout(l.t)
 
 	c.Kill("compactor-0")
 	l.send(holeAtStart, 10)
@@ -202,7 +202,7 @@ func (l *holedLog) makeHoles() {
 // awaitEnds waits until the consumer's offsets are the partitions' ends.
 func (l *holedLog) awaitEnds(what string, offsets func() harness.Ends) {
 	l.t.Helper()
-	ends, err := kadm.NewClient(l.producer).ListEndOffsets(patiently(l.t), topic)
+	ends, err := kadm.NewClient(l.producer).ListEndOffsets(withTimeout(l.t), topic)
 	harness.Must(l.t, err, ends.Error())
 	harness.Eventually(l.t, func() error {
 		at := offsets()
@@ -217,7 +217,7 @@ func (l *holedLog) awaitEnds(what string, offsets func() harness.Ends) {
 
 func (l *holedLog) committed() harness.Ends {
 	offsets := harness.Ends{}
-	committed, _ := kadm.NewClient(l.producer).FetchOffsets(patiently(l.t), topic) // none, until the next try
+	committed, _ := kadm.NewClient(l.producer).FetchOffsets(withTimeout(l.t), topic) // none, until the next try
 	committed.Each(func(o kadm.OffsetResponse) { offsets[o.Partition] = o.At })
 	return offsets
 }

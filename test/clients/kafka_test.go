@@ -34,7 +34,7 @@ func newSubject(t *testing.T, address string) *subject {
 	t.Cleanup(newest.Close)
 	s := &subject{t: t, address: address, broker: client.SeedBrokers()[0], newest: newest.SeedBrokers()[0], members: map[string]string{}}
 	harness.Eventually(t, func() error {
-		resp, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(patiently(t), s.broker)
+		resp, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(withTimeout(t), s.broker)
 		if err != nil || resp.ErrorCode != 0 {
 			return fmt.Errorf("no producer id: %+v, %v", resp, err)
 		}
@@ -46,7 +46,7 @@ func newSubject(t *testing.T, address string) *subject {
 
 func ask[Resp kmsg.Response](s *subject, req kmsg.Request) Resp {
 	s.t.Helper()
-	resp, err := s.broker.Request(patiently(s.t), req)
+	resp, err := s.broker.Request(withTimeout(s.t), req)
 	harness.Must(s.t, err)
 	return resp.(Resp)
 }

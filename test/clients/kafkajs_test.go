@@ -83,7 +83,7 @@ func TestKafkaJSSeeksJustAfterItHasReconnected(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1})
 	c.CreateTopic(topic, 1)
-	harness.Must(t, c.Client().ProduceSync(patiently(t), &kgo.Record{Topic: topic}).FirstErr())
+	harness.Must(t, c.Client().ProduceSync(withTimeout(t), &kgo.Record{Topic: topic}).FirstErr())
 	consumer := start(t, []string{"node", "programs/seek_kafkajs.js"}, c.Info().Kafka[0], topic)
 	consumer.await(t, 1)
 	for seeks := range 3 {

@@ -15,7 +15,7 @@ import (
 
 // resumeAfterALateAnswer runs programs/late_start_librdkafka.py, given a broker that advertises the relay's port.
 func resumeAfterALateAnswer(t *testing.T, broker, relay string) error {
-	cmd := exec.CommandContext(patiently(t), installed(t, "bin/python"), "programs/late_start_librdkafka.py", broker, relay, "t")
+	cmd := exec.CommandContext(withTimeout(t), installed(t, "bin/python"), "programs/late_start_librdkafka.py", broker, relay, "t")
 	if read := strings.TrimSpace(harness.Output(t, cmd)); read != "5 6 7" {
 		return fmt.Errorf("a member that was given its partition at offset 5 has read %s", read)
 	}

@@ -44,7 +44,7 @@ func TestJavaWithoutIdempotenceOrRetriesKeepsItsOrderAsBrokersComeAndGo(t *testi
 			if err := c.Up.Release(name); err != nil {
 				return err
 			}
-			return c.Up.WaitReady(patiently(t), name)
+			return c.Up.WaitReady(withTimeout(t), name)
 		})
 	}
 
@@ -108,7 +108,7 @@ func TestClientsWithoutIdempotenceCarryOnThroughMovesAndKills(t *testing.T) {
 					if err := c.Up.Release(name); err != nil {
 						return err
 					}
-					return c.Up.WaitReady(patiently(t), name)
+					return c.Up.WaitReady(withTimeout(t), name)
 				}
 			}
 			sendDuring(func() error { return nil })

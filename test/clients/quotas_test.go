@@ -30,7 +30,7 @@ func TestClientsAreThrottled(t *testing.T) {
 	expectOutput := func(t *testing.T, want string, command ...string) {
 		t.Helper()
 		began := time.Now()
-		got := harness.Output(t, exec.CommandContext(patiently(t), command[0], command[1:]...))
+		got := harness.Output(t, exec.CommandContext(withTimeout(t), command[0], command[1:]...))
 		match := regexp.MustCompile(want).FindString(got)
 		if match == "" {
 			t.Fatalf("%q printed:\n%s\nwant %s", command, got, want)
@@ -68,10 +68,10 @@ func TestClientsAreThrottled(t *testing.T) {
 				events = append(events, &kgo.Record{Topic: "franz-go", Value: make([]byte, 1000)})
 			}
 			began := time.Now()
-			harness.Must(t, client.ProduceSync(patiently(t), events...).FirstErr())
+			harness.Must(t, client.ProduceSync(withTimeout(t), events...).FirstErr())
 			producing, halfway := told.Swap(0), time.Now()
 			client.AddConsumeTopics("franz-go")
-			for ctx, read := patiently(t), 0; read < len(events); {
+			for ctx, read := withTimeout(t), 0; read < len(events); {
 				fetches := client.PollFetches(ctx)
 				harness.Must(t, fetches.Err())
 				read += fetches.NumRecords()

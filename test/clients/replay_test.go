@@ -31,7 +31,7 @@ func (b *backlog) send(t *testing.T, count int) {
 		records = append(records, &kgo.Record{Topic: b.topic, Value: []byte(value)})
 		b.sent++
 	}
-	harness.Must(t, b.client.ProduceSync(patiently(t), records...).FirstErr())
+	harness.Must(t, b.client.ProduceSync(withTimeout(t), records...).FirstErr())
 }
 
 func (b *backlog) expectRead(t *testing.T, consumer *program) {
@@ -62,7 +62,7 @@ func consumeWithFranz(t *testing.T, c *harness.Cluster, topic string) *program {
 
 // writerAndSpare names the two brokers. The topics are small, so they share one lane.
 func writerAndSpare(t *testing.T, c *harness.Cluster) (writer, spare string) {
-	topics, err := kadm.NewClient(c.Client()).ListTopics(patiently(t))
+	topics, err := kadm.NewClient(c.Client()).ListTopics(withTimeout(t))
 	harness.Must(t, err)
 	leader := topics["calm"].Partitions[0].Leader
 	return fmt.Sprint("broker-", leader), fmt.Sprint("broker-", 1-leader)

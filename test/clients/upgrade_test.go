@@ -66,7 +66,7 @@ func TestClientsCarryOnThroughAnUpgrade(t *testing.T) {
 				expectOnceAndInOrder(t, log, sent)
 			}
 			admin := kadm.NewClient(c.Client())
-			harness.Eventually(t, func() error { return committedAll(patiently(t), admin, len(log)) })
+			harness.Eventually(t, func() error { return committedAll(withTimeout(t), admin, len(log)) })
 		})
 	}
 }

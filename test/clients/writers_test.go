@@ -41,7 +41,7 @@ func (r *trial) send(count int) {
 // sendUntil keeps events flowing while it waits for a condition.
 func (r *trial) sendUntil(what string, holds func() bool) {
 	r.Helper()
-	for ctx := patiently(r.T); !holds(); r.send(100) {
+	for ctx := withTimeout(r.T); !holds(); r.send(100) {
 		if ctx.Err() != nil {
 			r.Fatalf("still waiting until %s", what)
 		}
@@ -79,7 +79,7 @@ func TestClientsCarryOnWhileASpareIsRecruited(t *testing.T) {
 
 			asker := c.Client()
 			r.sendUntil("all three brokers write", func() bool {
-				routes, err := kmsg.NewPtrMetadataRequest().RequestWith(patiently(t), asker)
+				routes, err := kmsg.NewPtrMetadataRequest().RequestWith(withTimeout(t), asker)
 				harness.Must(t, err)
 				leaders := map[int32]bool{}
 				for _, p := range routes.Topics[0].Partitions {

@@ -33,7 +33,7 @@ func browse(t *testing.T, url string) *page {
 	t.Helper()
 	// The browser sees only the test's own pages, and many CI machines allow it no sandbox.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(harness.Tool(t, "chromium")),
-		chromedp.NoSandbox, chromedp.IgnoreCertErrors, chromedp.WSURLReadTimeout(harness.Patience))
+		chromedp.NoSandbox, chromedp.IgnoreCertErrors, chromedp.WSURLReadTimeout(harness.Timeout))
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	var watching sync.WaitGroup
@@ -61,7 +61,7 @@ func browse(t *testing.T, url string) *page {
 
 func (p *page) do(steps ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, harness.Patience)
+	ctx, cancel := context.WithTimeout(p.ctx, harness.Timeout)
 	defer cancel()
 	harness.Must(p.t, chromedp.Do(ctx, steps...))
 }
@@ -72,7 +72,7 @@ func (p *page) eval(script string, args ...any) string {
 	for i, arg := range args {
 		args[i], _ = json.Marshal(arg)
 	}
-	ctx, cancel := context.WithTimeout(p.ctx, harness.Patience)
+	ctx, cancel := context.WithTimeout(p.ctx, harness.Timeout)
 	defer cancel()
 	value, err := chromedp.Run(ctx, chromedp.Evaluate[string]("String("+fmt.Sprintf(script, args...)+")"))
 	harness.Must(p.t, err)

@@ -85,9 +85,9 @@ func TestAUserSeesOnlyWhatTheirACLsAllow(t *testing.T) {
 	p.await("#events", "a row of orders")
 
 	// tarn-sql's own port is no way around the broker.
-	for _, stranger := range []login.Login{{User: "ann", Password: "guess"}, {}} {
-		if status, answer := postSQL(t, c, c.Info().SQL+"/query", stranger, "SELECT 42"); status != 401 {
-			t.Errorf("tarn-sql gave %+v %d: %s", stranger, status, answer)
+	for _, unauthenticated := range []login.Login{{User: "ann", Password: "guess"}, {}} {
+		if status, answer := postSQL(t, c, c.Info().SQL+"/query", unauthenticated, "SELECT 42"); status != 401 {
+			t.Errorf("tarn-sql gave %+v %d: %s", unauthenticated, status, answer)
 		}
 	}
 	if _, answer := postSQL(t, c, c.Info().SQL+"/query", ann, "SELECT decode(_kafka_value) FROM salaries"); strings.Contains(answer, "a row of") {

@@ -92,7 +92,7 @@ func (l bulkLoad) create(brokers []string, topic string) {
 	if l.raised {
 		settings["max.message.bytes"] = new("4194304")
 	}
-	_, err := kadm.NewClient(l.client(brokers)).CreateTopic(patiently(l), 1, 1, settings, topic)
+	_, err := kadm.NewClient(l.client(brokers)).CreateTopic(withTimeout(l), 1, 1, settings, topic)
 	harness.Must(l, err)
 }
 
@@ -103,7 +103,7 @@ func (l bulkLoad) fill(brokers ...string) {
 	for i := range records {
 		records[i] = &kgo.Record{Topic: "in", Value: []byte(numbered(i))}
 	}
-	harness.Must(l, l.client(brokers).ProduceSync(patiently(l), records...).FirstErr())
+	harness.Must(l, l.client(brokers).ProduceSync(withTimeout(l), records...).FirstErr())
 }
 
 func (l bulkLoad) lines() string {
@@ -195,7 +195,7 @@ func (l bulkLoad) withKafkaPython() {
 // It returns how many came after the first fetch, their bytes, and the time that they took.
 func (l bulkLoad) read(topic string, limit time.Duration, options ...kgo.Opt) (events, size int, took time.Duration) {
 	consumer := l.client(l.brokers, append(options, kgo.ConsumeTopics(topic))...)
-	ctx, cancel := context.WithTimeout(l.Context(), 2*harness.Patience)
+	ctx, cancel := context.WithTimeout(l.Context(), 2*harness.Timeout)
 	defer cancel()
 	var began time.Time
 	for next := 0; next < l.events && took < limit; took = time.Since(began) {

@@ -80,14 +80,14 @@ func (m *move) startMirror() *harness.Daemon {
 
 // finish has a group commit the ends of a topic on Kafka.
 func (m *move) finish(group, topic string) {
-	ends, err := m.old.ListEndOffsets(patiently(m.t), topic)
+	ends, err := m.old.ListEndOffsets(withTimeout(m.t), topic)
 	harness.Must(m.t, err, ends.Error())
-	harness.Must(m.t, m.old.CommitAllOffsets(patiently(m.t), group, ends.Offsets()))
+	harness.Must(m.t, m.old.CommitAllOffsets(withTimeout(m.t), group, ends.Offsets()))
 }
 
 // position returns a group's offset in a topic's first partition.
 func (m *move) position(cluster *kadm.Client, group, topic string) int64 {
-	committed, err := cluster.FetchOffsets(patiently(m.t), group)
+	committed, err := cluster.FetchOffsets(withTimeout(m.t), group)
 	harness.Must(m.t, err, committed.Error())
 	return committed[topic][0].At
 }
@@ -114,7 +114,7 @@ func describe(r *kgo.Record) string {
 
 // readKafka returns what a topic has on Kafka, by partition.
 func (m *move) readKafka(topic string) map[int32][]string {
-	ctx := patiently(m.t)
+	ctx := withTimeout(m.t)
 	starts, err := m.old.ListStartOffsets(ctx, topic)
 	harness.Must(m.t, err, starts.Error())
 	ends, err := m.old.ListEndOffsets(ctx, topic)
@@ -171,7 +171,7 @@ func (m *move) send(topic string, schemaID, count int) {
 			records[i].Value = []byte{0, 0, 0, 0, byte(schemaID), three}
 		}
 	}
-	harness.Must(m.t, m.producer.ProduceSync(patiently(m.t), records...).FirstErr())
+	harness.Must(m.t, m.producer.ProduceSync(withTimeout(m.t), records...).FirstErr())
 }
 
 // startOldRegistry registers a schema for orders, under an id that an empty registry would not give it.
@@ -198,13 +198,13 @@ func TestMirrorMakerCopiesTopicsGroupsAndSchemasThroughAKilledBroker(t *testing.
 	}
 	for topic, setting := range settings {
 		name, value, _ := strings.Cut(setting, "=")
-		_, err := m.old.CreateTopic(patiently(t), 3, 1, map[string]*string{name: &value}, topic)
+		_, err := m.old.CreateTopic(withTimeout(t), 3, 1, map[string]*string{name: &value}, topic)
 		harness.Must(t, err)
 		m.send(topic, schemaID, 1000)
 	}
 	// Without its first events, a partition has other offsets on Tarn.
 	const trimmed = 100
-	_, err := m.old.DeleteRecords(patiently(t), kadm.OffsetsList{{Topic: "clicks", At: trimmed}}.Offsets())
+	_, err := m.old.DeleteRecords(withTimeout(t), kadm.OffsetsList{{Topic: "clicks", At: trimmed}}.Offsets())
 	harness.Must(t, err)
 	m.finish("billing", "orders")
 	m.finish("slow", "clicks")
@@ -221,7 +221,7 @@ func TestMirrorMakerCopiesTopicsGroupsAndSchemasThroughAKilledBroker(t *testing.
 	m.send("orders", schemaID, 1000)
 	m.send("clicks", schemaID, 1000)
 	stoppedAt := caughtUp + 150 // in the middle of the new events
-	harness.Must(t, m.old.CommitAllOffsets(patiently(t), "slow", kadm.OffsetsList{{Topic: "clicks", At: stoppedAt, LeaderEpoch: -1}}.Offsets()))
+	harness.Must(t, m.old.CommitAllOffsets(withTimeout(t), "slow", kadm.OffsetsList{{Topic: "clicks", At: stoppedAt, LeaderEpoch: -1}}.Offsets()))
 	m.finish("billing", "clicks")
 	m.finish("billing", "orders")
 
@@ -244,7 +244,7 @@ func TestMirrorMakerCopiesTopicsGroupsAndSchemasThroughAKilledBroker(t *testing.
 
 func TestConnectAndStreamsGoOnWhereTheyStoppedOnKafka(t *testing.T) {
 	m := newMove(t)
-	_, err := m.old.CreateTopic(patiently(t), 2, 1, nil, "lines")
+	_, err := m.old.CreateTopic(withTimeout(t), 2, 1, nil, "lines")
 	harness.Must(t, err)
 	app, sent := startWordCount(t, m.kafka), text{}
 	w := startWorker(t, []string{m.kafka}, "config.storage.replication.factor=1", "offset.storage.replication.factor=1", "status.storage.replication.factor=1")

@@ -31,7 +31,7 @@ func (sent text) send(t *testing.T, producer *kgo.Client, lines int) {
 		}
 		records = append(records, &kgo.Record{Topic: "lines", Key: fmt.Append(nil, i), Value: []byte(strings.Join(words, " "))})
 	}
-	harness.Must(t, producer.ProduceSync(patiently(t), records...).FirstErr())
+	harness.Must(t, producer.ProduceSync(withTimeout(t), records...).FirstErr())
 }
 
 func (sent text) awaitCounts(t *testing.T, counts *follower) {

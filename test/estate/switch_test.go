@@ -54,7 +54,7 @@ func (m *move) put(topic string, partition int32, value []byte, options ...kgo.O
 	producer, err := kgo.NewClient(append(options, kgo.SeedBrokers(m.kafka), kgo.RecordPartitioner(kgo.ManualPartitioner()))...)
 	harness.Must(m.t, err)
 	defer producer.Close()
-	ctx := patiently(m.t)
+	ctx := withTimeout(m.t)
 	send := func() error {
 		return producer.ProduceSync(ctx, &kgo.Record{Topic: topic, Partition: partition, Value: value}).FirstErr()
 	}
@@ -70,8 +70,8 @@ func (m *move) put(topic string, partition int32, value []byte, options ...kgo.O
 // create makes a topic on Kafka, or grows it, and waits until its partitions are served.
 func (m *move) create(topic string, partitions int) {
 	m.t.Helper()
-	if _, err := m.old.CreateTopic(patiently(m.t), int32(partitions), 1, nil, topic); err != nil {
-		grown, err := m.old.UpdatePartitions(patiently(m.t), partitions, topic)
+	if _, err := m.old.CreateTopic(withTimeout(m.t), int32(partitions), 1, nil, topic); err != nil {
+		grown, err := m.old.UpdatePartitions(withTimeout(m.t), partitions, topic)
 		harness.Must(m.t, err, grown.Error())
 	}
 	harness.Eventually(m.t, func() error {
@@ -94,7 +94,7 @@ func TestTheGuideSaysToSwitchOnlyOnceEverythingIsOnTarn(t *testing.T) {
 	m.put("orders", 0, []byte("first"))
 	m.put("refunds", 0, []byte("kept"))
 	m.put("refunds", 1, []byte("expired"))
-	_, err := m.old.DeleteRecords(patiently(t), kadm.OffsetsList{{Topic: "refunds", Partition: 1, At: 1}}.Offsets())
+	_, err := m.old.DeleteRecords(withTimeout(t), kadm.OffsetsList{{Topic: "refunds", Partition: 1, At: 1}}.Offsets())
 	harness.Must(t, err)
 	m.wantIncomplete(nil, "topic orders is not on Tarn")
 	mirror := m.startMirror()
@@ -116,7 +116,7 @@ func TestTheGuideSaysToSwitchOnlyOnceEverythingIsOnTarn(t *testing.T) {
 
 	m.awaitCopy("orders")
 	m.awaitCopy("refunds")
-	committed, err := m.new.FetchOffsets(patiently(t), "billing")
+	committed, err := m.new.FetchOffsets(withTimeout(t), "billing")
 	harness.Must(t, err, committed.Error())
 	var positions []string
 	for _, at := range committed.Sorted() {
@@ -142,9 +142,9 @@ func TestTheGuideSaysToSwitchOnlyOnceEverythingIsOnTarn(t *testing.T) {
 	onlyScans := []string{"--ignore", "order.*|refunds|returns"}
 	m.awaitComplete(onlyScans...)
 	for admin, at := range map[*kadm.Client]int64{m.old: 1, m.new: 2} {
-		harness.Must(t, admin.CommitAllOffsets(patiently(t), "rewound", kadm.OffsetsList{{Topic: "scans", At: at, LeaderEpoch: -1}}.Offsets()))
+		harness.Must(t, admin.CommitAllOffsets(withTimeout(t), "rewound", kadm.OffsetsList{{Topic: "scans", At: at, LeaderEpoch: -1}}.Offsets()))
 	}
-	_, err = m.new.DeleteRecords(patiently(t), kadm.OffsetsList{{Topic: "scans", At: 1}}.Offsets())
+	_, err = m.new.DeleteRecords(withTimeout(t), kadm.OffsetsList{{Topic: "scans", At: 1}}.Offsets())
 	harness.Must(t, err)
 	m.wantIncomplete(onlyScans, "group rewound is further on Tarn", "topic scans, partition 0 lacks its oldest events")
 

@@ -206,7 +206,7 @@ func sweepAlone(t *testing.T, c *harness.Cluster) (stop func()) {
 
 func TestDamagedSegmentIsLoudAndNeverSkipped(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"}) // so that no twin lands after the damage
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"}) // so that no hedge lands after the damage
 	store := c.Store()
 	feeds, segments, saved := map[string]*harness.Feed{}, map[string]string{}, map[string][]byte{}
 	before, middles := map[string]harness.Digest{}, map[string]int64{}

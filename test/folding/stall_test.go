@@ -90,7 +90,7 @@ func (p *compactor) awaitStage() {
 	p.t.Helper()
 	select {
 	case <-p.reached:
-	case <-time.After(harness.Patience):
+	case <-time.After(harness.Timeout):
 		p.t.Fatalf("the compactor never got to %s", p.at.name)
 	}
 }

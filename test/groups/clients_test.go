@@ -46,7 +46,7 @@ func TestMembersComeAndGoAndEachEventIsReadOnce(t *testing.T) {
 			w.awaitShares(2)
 			w.flow()
 
-			described, _ := w.admin.DescribeConsumerGroups(patiently(t), kind)
+			described, _ := w.admin.DescribeConsumerGroups(withTimeout(t), kind)
 			if incremental := len(described[kind].Members) == 2; incremental != strings.HasPrefix(kind, "incremental") {
 				t.Errorf("it spoke the other protocol: %+v", described[kind])
 			}
@@ -85,7 +85,7 @@ func TestKcatResumesWhereItsGroupLeftOff(t *testing.T) {
 	var read []string
 	for range 2 {
 		w.send()
-		kcat := exec.CommandContext(patiently(t), harness.Tool(t, "kcat"), "-b", c.Info().Kafka[0], "-q", "-e",
+		kcat := exec.CommandContext(withTimeout(t), harness.Tool(t, "kcat"), "-b", c.Info().Kafka[0], "-q", "-e",
 			"-X", "auto.offset.reset=earliest", "-G", w.name, w.name)
 		read = append(read, strings.Fields(harness.Output(t, kcat))...)
 		slices.Sort(read)
@@ -99,7 +99,7 @@ func TestKcatResumesWhereItsGroupLeftOff(t *testing.T) {
 func TestGroupAdministration(t *testing.T) {
 	t.Parallel()
 	w := newCrew(t, harness.Start(t, harness.Options{}), "orders")
-	ctx := patiently(t)
+	ctx := withTimeout(t)
 	m := w.hire()
 	w.flow()
 	expect := func(what string, got, want any) {

@@ -21,7 +21,7 @@ func TestOnlyAGroupWithoutMembersExpires(t *testing.T) {
 	last.stop()
 
 	harness.Eventually(t, func() error {
-		listed, err := dead.admin.ListGroups(patiently(t))
+		listed, err := dead.admin.ListGroups(withTimeout(t))
 		if err == nil && !slices.Equal(listed.Groups(), []string{"alive"}) {
 			err = fmt.Errorf("the groups are %v", listed.Groups())
 		}

@@ -59,7 +59,7 @@ func dial(t *testing.T, address string) wire {
 	conn, err := net.Dial("tcp", address)
 	harness.Must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	harness.Must(t, conn.SetDeadline(time.Now().Add(harness.Patience)))
+	harness.Must(t, conn.SetDeadline(time.Now().Add(harness.Timeout)))
 	return wire{conn}
 }
 
@@ -124,7 +124,7 @@ func (w *crew) awaitCoordination(address string) {
 func (w *crew) expectOffset(want int64) {
 	w.t.Helper()
 	harness.Eventually(w.t, func() error {
-		offsets, err := w.admin.FetchOffsets(patiently(w.t), w.name)
+		offsets, err := w.admin.FetchOffsets(withTimeout(w.t), w.name)
 		if got, _ := offsets.Lookup(w.name, 0); err == nil && got.At != want {
 			w.t.Fatalf("the committed offset is %d, want %d", got.At, want)
 		}
@@ -141,7 +141,7 @@ func TestPausedCoordinatorCannotOverwriteNewerOffsets(t *testing.T) {
 			w := newCrew(t, c, kind)
 			memberID, generation := "", int32(-1)
 			if kind == "member" {
-				m := w.hire(kgo.SessionTimeout(harness.Patience))
+				m := w.hire(kgo.SessionTimeout(harness.Timeout))
 				w.awaitShares(1)
 				memberID, generation = m.GroupMetadata()
 			}

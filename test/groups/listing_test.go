@@ -34,27 +34,27 @@ func TestAListingThatSpansTheDeathAndRestartOfItsBrokerIsComplete(t *testing.T) 
 	w := newCrew(t, c, "listed")
 	addresses := c.Info().Kafka
 	harness.Eventually(t, func() error { return dial(t, addresses[w.coordinator()]).persist(commitRequest(w.name, "", -1, 1)) })
-	senior := 0
+	oldest := 0
 	harness.Eventually(t, func() error {
 		first, second := countGroups(t, addresses[0]), countGroups(t, addresses[1])
-		senior = second
+		oldest = second
 		if first+second != 1 {
 			return fmt.Errorf("the brokers list %d and %d groups", first, second)
 		}
 		return nil
 	})
 
-	c.Pause(broker(senior))
-	listed := countGroups(t, addresses[1-senior])
-	c.Kill(broker(senior))
+	c.Pause(broker(oldest))
+	listed := countGroups(t, addresses[1-oldest])
+	c.Kill(broker(oldest))
 	harness.Eventually(t, func() error {
-		if countGroups(t, addresses[1-senior]) == 0 {
-			return fmt.Errorf("broker %d has not taken over", 1-senior)
+		if countGroups(t, addresses[1-oldest]) == 0 {
+			return fmt.Errorf("broker %d has not taken over", 1-oldest)
 		}
 		return nil
 	})
-	c.Restart(broker(senior))
-	listed += countGroups(t, addresses[senior])
+	c.Restart(broker(oldest))
+	listed += countGroups(t, addresses[oldest])
 	if listed == 0 {
 		t.Error("no broker has listed the group")
 	}

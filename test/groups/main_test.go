@@ -18,8 +18,8 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 const partitions = 12
 
-func patiently(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+func withTimeout(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -113,7 +113,7 @@ func (w *crew) send() {
 		}
 		w.sent++
 	}
-	harness.Must(w.t, w.producer.ProduceSync(patiently(w.t), records...).FirstErr())
+	harness.Must(w.t, w.producer.ProduceSync(withTimeout(w.t), records...).FirstErr())
 }
 
 // awaitShares waits until n members have equal shares of the partitions.
@@ -142,7 +142,7 @@ func (w *crew) awaitShares(n int) {
 func (w *crew) awaitCommitted() {
 	w.t.Helper()
 	harness.Eventually(w.t, func() error {
-		offsets, err := w.admin.FetchOffsets(patiently(w.t), w.name)
+		offsets, err := w.admin.FetchOffsets(withTimeout(w.t), w.name)
 		for p := int32(0); p < partitions && err == nil; p++ {
 			if got, _ := offsets.Lookup(w.name, p); got.At != w.sent {
 				err = fmt.Errorf("partition %d is committed at %d of %d", p, got.At, w.sent)
@@ -181,7 +181,7 @@ func (w *crew) revocations() int {
 // coordinator returns the index of the broker that coordinates the group.
 func (w *crew) coordinator() int {
 	w.t.Helper()
-	found := w.admin.FindGroupCoordinators(patiently(w.t), w.name)[w.name]
+	found := w.admin.FindGroupCoordinators(withTimeout(w.t), w.name)[w.name]
 	harness.Must(w.t, found.Err)
 	return int(found.NodeID)
 }

@@ -104,16 +104,16 @@ func Must(t testing.TB, errs ...error) {
 }
 
 // Eventually calls try until it returns nil, and fails the test with try's last
-// error if that has not happened within Patience.
+// error if that has not happened within Timeout.
 func Eventually(t testing.TB, try func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(Timeout); ; time.Sleep(50 * time.Millisecond) {
 		err := try()
 		if err == nil {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("still, after %v: %v", Patience, err)
+			t.Fatalf("still, after %v: %v", Timeout, err)
 		}
 	}
 }

@@ -75,7 +75,7 @@ func (c *Cluster) Feed(topic string, partitions int32, settings ...string) *Feed
 // Send produces n events, and waits until all are acknowledged. Any goroutine
 // may call it.
 func (f *Feed) Send(n int) error {
-	ctx, cancel := context.WithTimeout(f.cluster.t.Context(), Patience)
+	ctx, cancel := context.WithTimeout(f.cluster.t.Context(), Timeout)
 	defer cancel()
 	results := f.client.ProduceSync(ctx, f.make(n)...)
 	f.mu.Lock()

@@ -103,7 +103,7 @@ func (e *engine) try(method string, args ...string) (a answer, _ error) {
 func (e *engine) call(reply any, method string, args ...string) {
 	e.t.Helper()
 	harness.Must(e.t, json.NewEncoder(e.requests).Encode(map[string]any{"do": method, "args": append([]string{}, args...)}))
-	harness.Must(e.t, e.pipe.SetReadDeadline(time.Now().Add(2*harness.Patience)))
+	harness.Must(e.t, e.pipe.SetReadDeadline(time.Now().Add(2*harness.Timeout)))
 	if err := e.answers.Decode(reply); err != nil {
 		e.t.Fatalf("%s gave no answer to %s %v: %v", e.name, method, args, err)
 	}

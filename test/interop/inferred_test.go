@@ -340,29 +340,29 @@ func without(columns values, path string, v any) any {
 	return v
 }
 
-// awayIn returns what tells whether a path is at or under a field that some rows show as incomplete.
-func awayIn(rows []map[string]any) func(path string) bool {
+// unavailableIn returns what tells whether a path is at or under a field that some rows show as incomplete.
+func unavailableIn(rows []map[string]any) func(path string) bool {
 	element := regexp.MustCompile(`\[\d+\]`)
-	away := map[string]bool{}
+	unavailable := map[string]bool{}
 	for _, row := range rows {
 		for path := range (values{}).add("", row) {
 			if field, isIncomplete := strings.CutSuffix(path, `_incomplete"`); isIncomplete {
-				away[element.ReplaceAllString(field, "[]")+`"`] = true
+				unavailable[element.ReplaceAllString(field, "[]")+`"`] = true
 			}
 		}
 	}
 	return func(path string) bool {
 		path = element.ReplaceAllString(path, "[]")
-		return slices.ContainsFunc(slices.Collect(maps.Keys(away)), func(field string) bool { return strings.HasPrefix(path, field) })
+		return slices.ContainsFunc(slices.Collect(maps.Keys(unavailable)), func(field string) bool { return strings.HasPrefix(path, field) })
 	}
 }
 
 // compareRows requires each value of each event to be at its path in the typed columns, or else
-// in _kafka_extra or _kafka_value. That does not go for a field whose name is away.
+// in _kafka_extra or _kafka_value. That does not go for a field whose name is unavailable.
 func (set *jsonSet) compareRows(t *testing.T, e *engine, namespace string) (compared []comparedRow) {
 	t.Helper()
 	rows := e.exactly(namespace + "." + set.name)
-	isAway := awayIn(rows)
+	isUnavailable := unavailableIn(rows)
 	if len(rows) != set.sent {
 		t.Fatalf("%s: %s has %d rows, want %d", e.name, set.name, len(rows), set.sent)
 	}
@@ -389,7 +389,7 @@ func (set *jsonSet) compareRows(t *testing.T, e *engine, namespace string) (comp
 			case container && (columns[path] == v || rest[path] == v):
 			case columns[path] == v && (rest[path] == nil || rest[path] == v):
 				typed++
-			case columns[path] == nil && (rest[path] == v || isAway(path)):
+			case columns[path] == nil && (rest[path] == v || isUnavailable(path)):
 			default:
 				t.Fatalf("%s: %s, event %d: %s is %#v, but %#v in the columns and %#v beside them", e.name, set.name, index, path, v, columns[path], rest[path])
 			}

@@ -19,7 +19,7 @@ func TestEnginesGetNamesAndFilesOfOneMomentOrAnError(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 1, StoreProfile: "none"})
-	registry, err := sr.NewClient(sr.URLs(c.Info().Registry), sr.HTTPClient(&http.Client{Timeout: harness.Patience}))
+	registry, err := sr.NewClient(sr.URLs(c.Info().Registry), sr.HTTPClient(&http.Client{Timeout: harness.Timeout}))
 	harness.Must(t, err)
 	client, rows := c.Client(), int64(0)
 	send := func(topic, fields, body string) {

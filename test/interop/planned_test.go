@@ -28,13 +28,13 @@ func TestASparkQueryOutlastsTheEndOfABackfill(t *testing.T) {
 		value := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(schema.ID)), body...)
 		harness.Must(t, c.Client().ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: value}).FirstErr())
 	}
-	awaitTip := func(wantAway bool) {
+	awaitTip := func(wantUnavailable bool) {
 		harness.Eventually(t, func() error {
 			table, err := c.Tables().Load(t.Context(), "live.orders")
 			if err != nil {
 				return err
 			}
-			if withheld := table.Metadata.Properties.Withheld; strings.Contains(withheld, "tip") != wantAway {
+			if withheld := table.Metadata.Properties.Withheld; strings.Contains(withheld, "tip") != wantUnavailable {
 				return fmt.Errorf("the withheld columns are %q", withheld)
 			}
 			return nil

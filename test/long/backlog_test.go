@@ -15,10 +15,10 @@ import (
 	"github.com/tarnhq/tarn/test/tier"
 )
 
-// startHurried returns a cluster with no compactor, in which the topic "orders" gets the segments
+// startExpedited returns a cluster with no compactor, in which the topic "orders" gets the segments
 // of hours in minutes: the store has no latency, brokers flush at once, and acknowledgements
-// do not wait for the transcript. None of that changes what a reader has to do.
-func startHurried(t *testing.T, brokers int, partitions int32) *harness.Cluster {
+// do not wait for the catalog log. None of that changes what a reader has to do.
+func startExpedited(t *testing.T, brokers int, partitions int32) *harness.Cluster {
 	c := harness.Start(t, harness.Options{
 		Brokers: brokers, StoreProfile: "none",
 		Flags: map[up.Role][]string{up.Broker: {"--flush-after=2ms", "--min-flush-after=2ms"}},
@@ -44,7 +44,7 @@ func TestLiveAnswersOnATailOf32000Segments(t *testing.T) {
 	if left := time.Until(time.Now().Truncate(time.Hour).Add(time.Hour)); left < 10*time.Minute {
 		time.Sleep(left)
 	}
-	c := startHurried(t, lanes, lanes*lane.Slots)
+	c := startExpedited(t, lanes, lanes*lane.Slots)
 	// One sender at a time, or two events could share a segment.
 	senders := []func() error{sendOne(t.Context(), c, 0), sendOne(t.Context(), c, lane.Slots)}
 	for n := range lanes * eventsEach {
@@ -75,7 +75,7 @@ func TestAConsumerJustBehindTheEndOfAFullBacklogIsServedInTime(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
 	const producers, behind, inTime = 8, 2000, 8 * time.Second
-	c := startHurried(t, 1, 1)
+	c := startExpedited(t, 1, 1)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var acked atomic.Int64
@@ -103,11 +103,11 @@ func TestAConsumerJustBehindTheEndOfAFullBacklogIsServedInTime(t *testing.T) {
 	c.SetStoreProfile("standard")
 	next, end := acked.Load()-behind, acked.Load()
 	consumer := c.Client(kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{"orders": {0: kgo.NewOffset().At(next)}}))
-	patient, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	bounded, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	began := time.Now()
 	for next < end {
-		fetches := consumer.PollFetches(patient)
+		fetches := consumer.PollFetches(bounded)
 		harness.Must(t, fetches.Err())
 		for _, r := range fetches.Records() {
 			if r.Offset != next {

@@ -25,7 +25,7 @@ const brokerMiB, compactorMiB = 2560, 2816
 func TestNodesKeepToTheirMemoryAfter8000WideTopicsHaveComeAndGone(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	// Each deletion waits for the transcript, so one client would take most of an hour.
+	// Each deletion waits for the catalog log, so one client would take most of an hour.
 	const clients, topicsEach, width = 16, 500, 50_000
 	c := harness.Start(t, harness.Options{
 		Brokers: 1, Compactors: 1, Grace: 2 * time.Second, StoreProfile: "none",
@@ -103,7 +103,7 @@ func TestACompactorKeepsToItsMemoryWhileItFolds900MillionHeaders(t *testing.T) {
 		bystander := c.Feed("orders", 20)
 		harness.Must(t, bystander.Send(1))
 		peak, folded := 0, int64(0)
-		for began := time.Now(); folded < events && peak <= 4*boundMiB && time.Since(began) < 2*harness.Patience; time.Sleep(100 * time.Millisecond) {
+		for began := time.Now(); folded < events && peak <= 4*boundMiB && time.Since(began) < 2*harness.Timeout; time.Sleep(100 * time.Millisecond) {
 			folded, _ = rows(t, c, "tables.mine") // a load that fails is repeated
 			peak = peakMiB(t, c, "compactor-0")
 		}
@@ -148,7 +148,7 @@ func TestACompactorWithManyCoresKeepsToItsMemoryWhileItFoldsHeaders(t *testing.T
 	})
 	events := sendHeaders(t, c.Info().Kafka, record.MaxHeaders)
 	peak, folded := 0, int64(0)
-	for began := time.Now(); folded < events && peak <= boundMiB && time.Since(began) < 2*harness.Patience; time.Sleep(100 * time.Millisecond) {
+	for began := time.Now(); folded < events && peak <= boundMiB && time.Since(began) < 2*harness.Timeout; time.Sleep(100 * time.Millisecond) {
 		folded, _ = rows(t, c, "tables.mine") // a load that fails is repeated
 		peak = peakMiB(t, c, "compactor-0")
 	}

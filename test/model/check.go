@@ -23,18 +23,18 @@ func (m Model) check(s *state) error {
 			return fmt.Errorf("the restore beside the cluster %w", err)
 		}
 	}
-	if !s.eras.lapsed {
+	if !s.eras.unverified {
 		if err := s.checkLog(&s.catalog.log); err != nil {
 			return fmt.Errorf("the catalog %w", err)
 		}
 	}
-	if s.eras.sealed && !s.eras.putBack {
+	if s.eras.sealed && !s.eras.rolledBack {
 		return errors.New("a catalog that has lost nothing is sealed")
 	}
 
 	rebuilt := m.rebuild(s)
-	for _, e := range rebuilt.all()[s.image.head:] {
-		if e.kind == claimed && s.segments[e.of].old && s.image.horizon {
+	for _, e := range rebuilt.all()[s.logObject.head:] {
+		if e.kind == claimed && s.segments[e.of].old && s.logObject.horizon {
 			return errors.New("a restore names a segment that the sweep may delete")
 		}
 	}

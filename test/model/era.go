@@ -1,12 +1,12 @@
 package model
 
-// eraState is what there is of a put-back, and of rolling forward.
+// eraState is what there is of a rollback, and of rolling forward.
 type eraState struct {
-	snapshot             backup
-	hasSnapshot, putBack bool
-	// lapsed says that no node can vouch for the catalog. A node that another vouches for has only been slow.
-	lapsed bool
-	sealed bool
+	snapshot                backup
+	hasSnapshot, rolledBack bool
+	// unverified says that no node can confirm the catalog. A node that gets a confirmation has only been slow.
+	unverified bool
+	sealed     bool
 
 	rolls   int8
 	listed  bool // the node that rolls forward has made its listing
@@ -15,23 +15,23 @@ type eraState struct {
 	adopted bool // which was something
 }
 
-func (m Model) putBackSteps(s *state, next steps) {
+func (m Model) rollbackSteps(s *state, next steps) {
 	switch {
-	case s.eras.putBack:
+	case s.eras.rolledBack:
 	case !s.eras.hasSnapshot:
 		t := next.step("the catalog's disks are copied at position", s.catalog.head)
 		t.eras.hasSnapshot = true
 		t.eras.snapshot = s.catalog.backup()
 	default:
-		m.putBack(next.step("all nodes are paused, and the catalog is put back to position", s.eras.snapshot.head))
+		m.rollBack(next.step("all nodes are paused, and the catalog is rolled back to position", s.eras.snapshot.head))
 	}
 }
 
-// putBack leaves the sequencers what they remember, and the store the PUTs that are under way.
-func (m Model) putBack(s *state) {
+// rollBack leaves the sequencers what they remember, and the store the PUTs that are under way.
+func (m Model) rollBack(s *state) {
 	to := s.eras.snapshot
 	s.catalog = catalog{log: s.catalog.upTo(to.head), era: to.era, rolling: to.rolling, horizon: to.horizon}
-	s.eras = eraState{putBack: true, lapsed: m.keeps(PausedNodesLapse), rolls: s.eras.rolls}
+	s.eras = eraState{rolledBack: true, unverified: m.keeps(PausedNodesVerify), rolls: s.eras.rolls}
 	if !m.keeps(NoLateCommit) {
 		return
 	}
@@ -51,19 +51,19 @@ func (m Model) rollSteps(s *state, next steps) {
 			t.catalog.rolling = true
 			t.eras.rolls++
 		}
-	case !s.eras.listed && s.restore.endMarks == endMarks && m.keeps(LookAfterListing):
-		// The look that follows its listing stops the node.
+	case !s.eras.listed && s.restore.endMarks == endMarks && m.keeps(LeaseCheckAfterListing):
+		// The lease check that follows its listing stops the node.
 	case !s.eras.listed:
 		t := next.step("it lists the claims of era", s.catalog.era)
 		t.eras.listed = true
 		t.eras.found = s.list()
 	case !s.eras.rolled:
 		m.roll(next.step("it goes on from position", s.catalog.head))
-	case s.image.head == s.catalog.head || !s.eras.adopted || !m.keeps(ImageOfRolled):
+	case s.logObject.head == s.catalog.head || !s.eras.adopted || !m.keeps(LogObjectOfRolled):
 		t := next.step("it begins era", s.catalog.era+1)
 		t.catalog.era++
 		t.catalog.rolling = false
-		t.eras = eraState{snapshot: s.eras.snapshot, hasSnapshot: s.eras.hasSnapshot, putBack: s.eras.putBack, rolls: s.eras.rolls}
+		t.eras = eraState{snapshot: s.eras.snapshot, hasSnapshot: s.eras.hasSnapshot, rolledBack: s.eras.rolledBack, rolls: s.eras.rolls}
 	}
 }
 

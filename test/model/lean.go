@@ -9,15 +9,15 @@ import (
 
 // The rules of lean entries.
 const (
-	PointAtCarrier   Rule = "a lean entry points at the object that has its claim, which may be a late one"
-	PointerFenced    Rule = "its commit compares that object with the horizon"
-	KeepPointedAt    Rule = "the sweep saves a trailer that an entry points at, before it deletes the segment"
-	KeepSaved        Rule = "it keeps a saved trailer until a checkpoint covers the entry"
-	HorizonFirst     Rule = "it reads the horizon before the entries"
-	ImageBeforeClaim Rule = "it deletes a covered entry's claim only once an image has the checkpoint"
-	SavedReadLast    Rule = "a reader asks for the saved trailer after the segment"
-	WholeTrail       Rule = "a checkpoint puts the claims of what it trims into the trail"
-	NoGuess          Rule = "a lane that lacks a claim since its checkpoint does not load"
+	PointAtCarrier       Rule = "a lean entry points at the object that has its claim, which may be a late one"
+	PointerFenced        Rule = "its commit compares that object with the horizon"
+	KeepPointedAt        Rule = "the sweep saves a trailer that an entry points at, before it deletes the segment"
+	KeepSaved            Rule = "it keeps a saved trailer until a checkpoint covers the entry"
+	HorizonFirst         Rule = "it reads the horizon before the entries"
+	LogObjectBeforeClaim Rule = "it deletes a covered entry's claim only once a log object has the checkpoint"
+	SavedReadLast        Rule = "a reader asks for the saved trailer after the segment"
+	WholeTrail           Rule = "a checkpoint puts the claims of what it trims into the trail"
+	NoGuess              Rule = "a lane that lacks a claim since its checkpoint does not load"
 )
 
 const leanEntries = 2
@@ -60,8 +60,8 @@ type leanLoad struct {
 
 type leanState struct {
 	entries [leanEntries]leanEntry
-	// These count entries: trimmed <= checkpoint <= committed, and imaged is the checkpoint of the newest image.
-	committed, checkpoint, trimmed, imaged int8
+	// These count entries: trimmed <= checkpoint <= committed, and logged is the checkpoint of the newest log object.
+	committed, checkpoint, trimmed, logged int8
 
 	passes  [2]leanPass
 	load    leanLoad
@@ -112,7 +112,7 @@ func (m Lean) writeSteps(s *leanState, next stepsOf[leanState]) {
 		n.trimmed++
 		n.entries[i].leftOut = s.entries[i].isReadable() && !m.keeps(WholeTrail)
 	}
-	next.step("store an image", 0).imaged = s.checkpoint
+	next.step("store a log object", 0).logged = s.checkpoint
 }
 
 func (e leanEntry) isReadable() bool { return (e.carrier || e.saved) && !e.pointsElsewhere }
@@ -136,8 +136,8 @@ func (m Lean) passSteps(s *leanState, who int8, next stepsOf[leanState]) {
 	case p.step == passReadBoth:
 		n := next.step("record", who)
 		n.passes[who].step++
-		if m.keeps(ImageBeforeClaim) {
-			n.imaged = s.checkpoint
+		if m.keeps(LogObjectBeforeClaim) {
+			n.logged = s.checkpoint
 		}
 	default:
 		m.deleteSteps(s, who, next)
@@ -206,7 +206,7 @@ func (m Lean) check(s *leanState) error {
 		case e.lost:
 		case i >= s.checkpoint && !e.isReadable():
 			return fmt.Errorf("entry %d is after the checkpoint, and its claim is gone", i)
-		case i >= s.imaged && !e.isReadable():
+		case i >= s.logged && !e.isReadable():
 			return fmt.Errorf("a restore would lack the producers of entry %d", i)
 		case e.leftOut:
 			return fmt.Errorf("an old retry would not find entry %d", i)

@@ -13,7 +13,7 @@ func TestEveryLeanEntryHasItsClaimInEveryState(t *testing.T) {
 }
 
 func TestNoRuleOfLeanEntriesCanBeLeftOut(t *testing.T) {
-	for _, rule := range []Rule{PointAtCarrier, PointerFenced, KeepPointedAt, KeepSaved, HorizonFirst, ImageBeforeClaim, SavedReadLast, WholeTrail, NoGuess} {
+	for _, rule := range []Rule{PointAtCarrier, PointerFenced, KeepPointedAt, KeepSaved, HorizonFirst, LogObjectBeforeClaim, SavedReadLast, WholeTrail, NoGuess} {
 		result := Lean{Damage: rule == NoGuess, Without: rule}.Search()
 		if result.Broken == nil {
 			t.Errorf("nothing goes wrong in %d states without the rule that %s", result.States, rule)

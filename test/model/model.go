@@ -12,28 +12,28 @@ type Rule string
 
 // The rules of sequencers and writers.
 const (
-	ClaimStored      Rule = "a claim is stored before it is committed"
-	EmptyClaimStored Rule = "so is one that adds no events"
-	BlockStored      Rule = "its blocks are stored too"
-	NameStoredCopy   Rule = "the entry names a copy of the segment that is stored"
-	OpenerFirst      Rule = "no claim is issued until its opener is known to be committed"
-	OneClaim         Rule = "a term has one claim for each position"
-	InOrder          Rule = "a claim is sent only once the one before it is known to be committed"
-	OutcomesWait     Rule = "no tentative outcome is released before its claim is committed"
-	NoRefusal        Rule = "a batch that has had a claim is never called not written"
-	FindResent       Rule = "an offer that is sent again is first sought in the catalog"
-	ImageAfterRepair Rule = "no claim follows a repair's entry until an image has that"
+	ClaimStored          Rule = "a claim is stored before it is committed"
+	EmptyClaimStored     Rule = "so is one that adds no events"
+	BlockStored          Rule = "its blocks are stored too"
+	NameStoredCopy       Rule = "the entry names a copy of the segment that is stored"
+	OpenerFirst          Rule = "no claim is issued until its opener is known to be committed"
+	OneClaim             Rule = "a term has one claim for each position"
+	InOrder              Rule = "a claim is sent only once the one before it is known to be committed"
+	OutcomesWait         Rule = "no tentative outcome is released before its claim is committed"
+	NoRefusal            Rule = "a batch that has had a claim is never called not written"
+	FindResent           Rule = "an offer that is sent again is first sought in the catalog"
+	LogObjectAfterRepair Rule = "no claim follows a repair's entry until a log object has that"
 )
 
 // The rules of a restore, and of the sweep.
 const (
-	OpenerWins       Rule = "an opener that a claim proves beats any claim for its position"
-	Base             Rule = "a claim proves all openers since its base"
-	SameTerm         Rule = "only claims of the newest term are adopted"
-	ListedCopy       Rule = "an adopted claim names a copy that is listed"
-	AboveHorizon     Rule = "no claim is adopted whose blocks are below the horizon"
-	CarrierFenced    Rule = "a commit compares the horizon with the segment of a late claim too"
-	ImageBeforeSweep Rule = "the sweep deletes only once an image has its horizon"
+	OpenerWins           Rule = "an opener that a claim proves beats any claim for its position"
+	Base                 Rule = "a claim proves all openers since its base"
+	SameTerm             Rule = "only claims of the newest term are adopted"
+	ListedCopy           Rule = "an adopted claim names a copy that is listed"
+	AboveHorizon         Rule = "no claim is adopted whose blocks are below the horizon"
+	CarrierFenced        Rule = "a commit compares the horizon with the segment of a late claim too"
+	LogObjectBeforeSweep Rule = "the sweep deletes only once a log object has its horizon"
 )
 
 // The rules of a restore beside a cluster that is still alive.
@@ -44,17 +44,17 @@ const (
 	WaitOutLease  Rule = "it waits for longer than a lease before it lists"
 )
 
-// The rules for a catalog that may have been put back.
+// The rules for a catalog that may have been rolled back.
 const (
-	PausedNodesLapse Rule = "a node that was paused has a lapse, like one that starts"
-	NoLateCommit     Rule = "a commit from before a put-back does not apply after it"
-	RollForward      Rule = "stored claims are committed before the next era begins"
-	LookAfterListing Rule = "they are committed only if a look after their listing finds no end mark"
-	SealOnProof      Rule = "a catalog that lacks a proven opener is sealed"
-	EraInClaims      Rule = "claims of other eras are ignored"
-	EraInCommits     Rule = "a commit applies only in its era"
-	ImageOfEra       Rule = "no term is opened in an era until an image has that"
-	ImageOfRolled    Rule = "what was rolled forward is served only once an image has it"
+	PausedNodesVerify      Rule = "a node that was paused must verify the catalog, like one that starts"
+	NoLateCommit           Rule = "a commit from before a rollback does not apply after it"
+	RollForward            Rule = "stored claims are committed before the next era begins"
+	LeaseCheckAfterListing Rule = "they are committed only if a lease check after their listing finds no end mark"
+	SealOnProof            Rule = "a catalog that lacks a proven opener is sealed"
+	EraInClaims            Rule = "claims of other eras are ignored"
+	EraInCommits           Rule = "a commit applies only in its era"
+	LogObjectOfEra         Rule = "no term is opened in an era until a log object has that"
+	LogObjectOfRolled      Rule = "what was rolled forward is served only once a log object has it"
 )
 
 // A Model is the bounds of one search.
@@ -62,12 +62,12 @@ type Model struct {
 	// Offers is how many of the offers take part. Openers and Claims count all that are ever made.
 	Sequencers, Offers, Openers, Claims int8
 
-	Copies  bool // a segment may land under two names
-	Repair  bool // a tool appends a hole, once
-	Sweep   bool // the horizon is raised, once
-	Restore bool // a restore runs beside the cluster, all of whose own clocks stand still
-	PutBack bool // the catalog is put back, once, while all nodes are paused
-	Eras    int8 // how often the nodes may roll forward, with a reason or without
+	Copies   bool // a segment may land under two names
+	Repair   bool // a tool appends a hole, once
+	Sweep    bool // the horizon is raised, once
+	Restore  bool // a restore runs beside the cluster, all of whose own clocks stand still
+	Rollback bool // the catalog is rolled back, once, while all nodes are paused
+	Eras     int8 // how often the nodes may roll forward, with a reason or without
 
 	Without Rule
 }

@@ -45,14 +45,14 @@ func (m Model) judge(s *state, l *log, from backup, found listing) (proven bool,
 
 // rebuild returns the entries that a restore would find now.
 func (m Model) rebuild(s *state) log {
-	l, _ := m.follow(s, s.catalog.upTo(s.image.head), s.image, s.list())
+	l, _ := m.follow(s, s.catalog.upTo(s.logObject.head), s.logObject, s.list())
 	return l
 }
 
 // restoreState is how far a restore beside the living cluster has got.
 type restoreState struct {
 	endMarks int8 // how many it has stored
-	// expired says that the newest look of any node is more than a lease ago, on the store's clock.
+	// expired says that the newest lease check of any node is more than a lease ago, on the store's clock.
 	expired        bool
 	waited, listed bool
 	found          events
@@ -70,7 +70,7 @@ func (m Model) restoreSteps(s *state, next steps) {
 		next.step("a restore stores end mark", r.endMarks).restore.endMarks++
 	}
 	if r.endMarks < endMarks && r.expired {
-		next.step("a node finds no end mark", r.endMarks).look()
+		next.step("a node finds no end mark", r.endMarks).checkLease()
 	}
 	if r.endMarks == 0 || r.endMarks < endMarks && m.keeps(AllEndMarks) {
 		return
@@ -89,8 +89,8 @@ func (m Model) restoreSteps(s *state, next steps) {
 	}
 }
 
-// look renews the lease, and makes all that has landed before it count.
-func (s *state) look() {
+// checkLease renews the lease, and makes all that has landed before it count.
+func (s *state) checkLease() {
 	s.restore.expired = false
 	for offer := range s.segments {
 		for i := range copies {

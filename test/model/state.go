@@ -176,7 +176,7 @@ type events [lanes][maxOffsets]batch
 
 type state struct {
 	catalog    catalog
-	image      backup // the transcript's newest
+	logObject  backup // the catalog log's newest
 	sequencers [maxSequencers]sequencer
 	segments   [len(offers)]segment
 
@@ -207,7 +207,7 @@ func (s *state) list() (l listing) {
 // settle does what follows from any step, and merges states that differ in nothing that counts.
 func (s *state) settle() {
 	// Whatever a node may read counts as acknowledged, and as consumed.
-	if !s.eras.lapsed && !s.eras.sealed {
+	if !s.eras.unverified && !s.eras.sealed {
 		for _, e := range s.catalog.all() {
 			s.show(e)
 		}

@@ -4,14 +4,14 @@ package model
 func (m Model) sequencerSteps(s *state, i int8, next steps) {
 	q := &s.sequencers[i]
 	if q.opener.kind == absent {
-		hasEra := s.image.era == s.catalog.era || !m.keeps(ImageOfEra)
-		if s.openersMade < m.Openers && hasEra && !s.eras.lapsed && !s.catalog.rolling {
+		hasEra := s.logObject.era == s.catalog.era || !m.keeps(LogObjectOfEra)
+		if s.openersMade < m.Openers && hasEra && !s.eras.unverified && !s.catalog.rolling {
 			m.openTerm(next.step("a sequencer sends an opener for position", s.catalog.head+1), i)
 		}
 		return
 	}
 	next.step("the sequencer gives up term", q.opener.position).sequencers[i] = sequencer{}
-	if s.eras.lapsed {
+	if s.eras.unverified {
 		return
 	}
 
@@ -45,9 +45,9 @@ func (m Model) openTerm(s *state, i int8) {
 	s.sequencers[i].tentative.apply(e)
 }
 
-// mayClaim reports whether the transcript has all that a restore could not learn from claims.
+// mayClaim reports whether the catalog log has all that a restore could not learn from claims.
 func (m Model) mayClaim(s *state, q *sequencer) bool {
-	hasRepair := s.image.head >= q.repair || !m.keeps(ImageAfterRepair)
+	hasRepair := s.logObject.head >= q.repair || !m.keeps(LogObjectAfterRepair)
 	return s.claimed < m.Claims && hasRepair
 }
 
@@ -156,7 +156,7 @@ func (m Model) catalogSteps(s *state, next steps) {
 			t.claims[n].sentCopy = 0
 		}
 	}
-	if s.eras.lapsed {
+	if s.eras.unverified {
 		return
 	}
 
@@ -164,22 +164,22 @@ func (m Model) catalogSteps(s *state, next steps) {
 		e := entry{kind: repaired, position: s.catalog.head + 1, starts: s.catalog.band().ends, adds: [lanes]batch{hole}}
 		next.step("a repair appends a hole at position", e.position).catalog.append(e)
 	}
-	// An image that does not count changes nothing for the nodes, and can only add to a restore.
-	if s.image != s.catalog.backup() && m.withinLease(s) {
-		next.step("an image is stored up to position", s.catalog.head).record()
+	// A log object that does not count changes nothing for the nodes, and can only add to a restore.
+	if s.logObject != s.catalog.backup() && m.withinLease(s) {
+		next.step("a log object is stored up to position", s.catalog.head).record()
 	}
 }
 
 func (s *state) record() {
-	s.image = s.catalog.backup()
-	// A catalog from before an image is refused, whatever the claims say.
+	s.logObject = s.catalog.backup()
+	// A catalog from before a log object is refused, whatever the claims say.
 	s.eras.snapshot = backup{}
 	s.eras.hasSnapshot = false
 }
 
 // sweepSteps raise the horizon past some segments, and delete those. A table has the committed ones by then.
 func (m Model) sweepSteps(s *state, next steps) {
-	if s.eras.lapsed {
+	if s.eras.unverified {
 		return
 	}
 	if !s.catalog.horizon {
@@ -189,7 +189,7 @@ func (m Model) sweepSteps(s *state, next steps) {
 		next.step("the horizon passes all segments; claims so far:", s.claimed).raiseHorizon(true, true)
 		return
 	}
-	if !s.image.horizon && m.keeps(ImageBeforeSweep) {
+	if !s.logObject.horizon && m.keeps(LogObjectBeforeSweep) {
 		return
 	}
 	for offer := range m.Offers {

@@ -13,7 +13,7 @@ import (
 func TestClusterIDIsAUUIDAsKafkasIs(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1})
-	metadata, err := kadm.NewClient(c.Client()).BrokerMetadata(patiently(t))
+	metadata, err := kadm.NewClient(c.Client()).BrokerMetadata(withTimeout(t))
 	harness.Must(t, err)
 	if id, err := base64.RawURLEncoding.DecodeString(metadata.Cluster); err != nil || len(id) != 16 {
 		t.Errorf("the cluster's id %q is not 16 bytes in base64", metadata.Cluster)

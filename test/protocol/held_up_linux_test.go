@@ -36,7 +36,7 @@ func TestAChangeOverAConnectionThatWasOpenedDuringAPauseIsNotMade(t *testing.T) 
 	_, err = conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, &kmsg.MetadataRequest{Version: 1}, 2))
 	harness.Must(t, err)
 	c.Resume("broker-0")
-	harness.Must(t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
+	harness.Must(t, conn.SetReadDeadline(time.Now().Add(harness.Timeout)))
 	if _, err := io.ReadFull(conn, make([]byte, 4)); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatal("the request was neither answered nor dropped")
 	}
@@ -76,7 +76,7 @@ func TestAClientThatWaitedForItsVersionsThroughAPauseIsServed(t *testing.T) {
 	harness.Eventually(t, func() error { return countBrokers(t, c, 1) })
 
 	c.Resume("broker-0")
-	harness.Must(t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
+	harness.Must(t, conn.SetReadDeadline(time.Now().Add(harness.Timeout)))
 	_, err = io.ReadFull(conn, make([]byte, 4))
 	harness.Must(t, err)
 }

@@ -17,8 +17,8 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-func patiently(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+func withTimeout(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -62,7 +62,7 @@ func expectEvents(t *testing.T, consumer *kgo.Client, sent []*kgo.Record) {
 	content := func(r *kgo.Record) []any {
 		return []any{r.Key, r.Value, fmt.Sprintf("%#v", append([]kgo.RecordHeader{}, r.Headers...)), r.Timestamp.UnixMilli()}
 	}
-	for ctx, left := patiently(t), len(sent); left > 0; {
+	for ctx, left := withTimeout(t), len(sent); left > 0; {
 		fetches := consumer.PollFetches(ctx)
 		if err := fetches.Err(); err != nil {
 			t.Fatalf("with %d events to go: %v", left, err)

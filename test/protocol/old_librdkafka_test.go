@@ -24,7 +24,7 @@ func TestAnOldIdempotentLibrdkafkaWritesManyPartitionsInTime(t *testing.T) {
 	for key := range events {
 		fmt.Fprintf(&lines, "%d:event\n", key)
 	}
-	produce := exec.CommandContext(patiently(t), harness.Tool(t, "kcat"), "-P", "-K:", "-b", c.Info().Kafka[0], "-t", "t", "-X", "enable.idempotence=true")
+	produce := exec.CommandContext(withTimeout(t), harness.Tool(t, "kcat"), "-P", "-K:", "-b", c.Info().Kafka[0], "-t", "t", "-X", "enable.idempotence=true")
 	produce.Stdin = strings.NewReader(lines.String())
 
 	began := time.Now()

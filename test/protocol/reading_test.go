@@ -17,7 +17,7 @@ import (
 
 func topicID(t *testing.T, client *kgo.Client, topic string) [16]byte {
 	t.Helper()
-	details, err := kadm.NewClient(client).ListTopics(patiently(t), topic)
+	details, err := kadm.NewClient(client).ListTopics(withTimeout(t), topic)
 	harness.Must(t, errors.Join(err, details.Error()))
 	return details[topic].ID
 }
@@ -28,7 +28,7 @@ func TestListOffsetsOnEveryBroker(t *testing.T) {
 	c.CreateTopic("t", 2)
 	client := producer(c)
 	for _, ms := range []int64{1000, 3000, 2000, 5000, 4000} {
-		harness.Must(t, client.ProduceSync(patiently(t), &kgo.Record{Topic: "t", Timestamp: time.UnixMilli(ms)}).FirstErr())
+		harness.Must(t, client.ProduceSync(withTimeout(t), &kgo.Record{Topic: "t", Timestamp: time.UnixMilli(ms)}).FirstErr())
 	}
 	for _, broker := range client.SeedBrokers() {
 		for _, want := range []struct {
@@ -41,7 +41,7 @@ func TestListOffsetsOnEveryBroker(t *testing.T) {
 		} {
 			resp, err := (&kmsg.ListOffsetsRequest{ReplicaID: -1, Topics: []kmsg.ListOffsetsRequestTopic{{
 				Topic: "t", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: want.partition, Timestamp: want.asked}},
-			}}}).RequestWith(patiently(t), broker)
+			}}}).RequestWith(withTimeout(t), broker)
 			harness.Must(t, err)
 			if got := resp.Topics[0].Partitions[0]; got.ErrorCode != 0 || got.Offset != want.offset || got.Timestamp != want.timestamp {
 				t.Errorf("got %+v, want %+v", got, want)
@@ -66,7 +66,7 @@ func (f rawFetcher) fetch(offsets []int64, maxBytes, partitionBytes int32, wait 
 		p.Partition, p.FetchOffset, p.PartitionMaxBytes = int32(i), offset, partitionBytes
 		req.Topics[0].Partitions = append(req.Topics[0].Partitions, p)
 	}
-	resp, err := req.RequestWith(patiently(f.t), f.broker)
+	resp, err := req.RequestWith(withTimeout(f.t), f.broker)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func TestFetchKeepsByteLimitsAndStarvesNoPartition(t *testing.T) {
 	for _, r := range sent {
 		r.Value = bytes.Repeat([]byte("x"), valueBytes)
 	}
-	harness.Must(t, client.ProduceSync(patiently(t), sent...).FirstErr())
+	harness.Must(t, client.ProduceSync(withTimeout(t), sent...).FirstErr())
 	fetcher := rawFetcher{t, client.SeedBrokers()[0], topicID(t, client, "t")}
 
 	for _, limit := range []struct{ all, each int32 }{{1, 1}, {100 << 10, 1 << 20}, {1 << 20, 30 << 10}} {
@@ -138,7 +138,7 @@ func TestLongPollOnOneBrokerSeesAWriteToAnother(t *testing.T) {
 			sizes <- size
 		}()
 	}
-	harness.Must(t, writer.ProduceSync(patiently(t), events("t", 1, 1)...).FirstErr())
+	harness.Must(t, writer.ProduceSync(withTimeout(t), events("t", 1, 1)...).FirstErr())
 	for range reader.SeedBrokers() {
 		if <-sizes == 0 {
 			t.Error("a poll ended without the event")

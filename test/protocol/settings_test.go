@@ -22,7 +22,7 @@ import (
 func awaitSameTable(t *testing.T, c *harness.Cluster, topic string) {
 	tables, admin := c.Tables(), kadm.NewClient(c.Client())
 	harness.Eventually(t, func() error {
-		starts, err := admin.ListStartOffsets(patiently(t), topic)
+		starts, err := admin.ListStartOffsets(withTimeout(t), topic)
 		harness.Must(t, err, starts.Error())
 		tables.Deleted = harness.Ends{}
 		starts.Each(func(start kadm.ListedOffset) { tables.Deleted[start.Partition] = start.Offset })
@@ -47,13 +47,13 @@ func sendNumbered(t *testing.T, broker *kgo.Broker, producerID int64, n int32, v
 	const afterChecksum = 21
 	batch.CRC = int32(crc32.Checksum(batch.AppendTo(nil)[afterChecksum:], crc32.MakeTable(crc32.Castagnoli)))
 
-	metadata, err := (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new("stamped")}}}).RequestWith(patiently(t), broker)
+	metadata, err := (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new("stamped")}}}).RequestWith(withTimeout(t), broker)
 	harness.Must(t, err)
 	request := &kmsg.ProduceRequest{Acks: -1, Topics: []kmsg.ProduceRequestTopic{{
 		Topic: "stamped", TopicID: metadata.Topics[0].TopicID, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch.AppendTo(nil)}},
 	}}}
 	harness.Eventually(t, func() error {
-		response, err := request.RequestWith(patiently(t), broker)
+		response, err := request.RequestWith(withTimeout(t), broker)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func TestProducerRetryStreamAndTableAgreeOnTheAppendTime(t *testing.T) {
 	c := harness.Start(t, harness.Options{Compactors: 1})
 	c.CreateTopic("stamped", 1, "message.timestamp.type=LogAppendTime", "message.timestamp.before.max.ms=1000")
 	client := c.Client()
-	producerID, _, err := client.ProducerID(patiently(t))
+	producerID, _, err := client.ProducerID(withTimeout(t))
 	harness.Must(t, err)
 
 	// A partition remembers five batches. Retries of the first two must be traced.
@@ -132,9 +132,9 @@ func TestABatchWithATimestampOutOfBoundsIsRefusedWhole(t *testing.T) {
 	} {
 		client := producer(c, kgo.DefaultProduceTopic(attempt.topic), kgo.ManualFlushing())
 		var results kgo.FirstErrPromise
-		client.Produce(patiently(t), &kgo.Record{}, results.Promise())
-		client.Produce(patiently(t), &kgo.Record{Timestamp: time.Now().Add(attempt.shift)}, results.Promise())
-		harness.Must(t, client.Flush(patiently(t)))
+		client.Produce(withTimeout(t), &kgo.Record{}, results.Promise())
+		client.Produce(withTimeout(t), &kgo.Record{Timestamp: time.Now().Add(attempt.shift)}, results.Promise())
+		harness.Must(t, client.Flush(withTimeout(t)))
 		if err := results.Err(); !errors.Is(err, attempt.want) {
 			t.Errorf("%+v got %v", attempt, err)
 		}
@@ -164,11 +164,11 @@ func TestRetentionBytesLimitsEachPartitionAndTheTableFollows(t *testing.T) {
 			// The second partition has as many events, in the same files, and stays far below the limit.
 			records = append(records, &kgo.Record{Topic: "clicks", Value: value}, &kgo.Record{Topic: "clicks", Partition: 1, Value: value[:10]})
 		}
-		harness.Must(t, client.ProduceSync(patiently(t), records...).FirstErr())
+		harness.Must(t, client.ProduceSync(withTimeout(t), records...).FirstErr())
 	}
 
 	harness.Eventually(t, func() error {
-		starts, err := kadm.NewClient(client).ListStartOffsets(patiently(t), "clicks")
+		starts, err := kadm.NewClient(client).ListStartOffsets(withTimeout(t), "clicks")
 		harness.Must(t, err, starts.Error())
 		kept := (rounds*eventsPerRound - starts["clicks"][0].Offset) * valueBytes
 		if kept < limit*99/100 || starts["clicks"][1].Offset > 0 {
@@ -188,7 +188,7 @@ func TestTopicsAreCreatedOnFirstUseUnlessThatIsTurnedOff(t *testing.T) {
 	for want, flags := range map[error][]string{nil: nil, kerr.UnknownTopicOrPartition: {"--auto-create-partitions", "0"}} {
 		c := harness.Start(t, harness.Options{Flags: map[up.Role][]string{up.Broker: flags}})
 		client := c.Client(kgo.AllowAutoTopicCreation(), kgo.UnknownTopicRetries(0))
-		if err := client.ProduceSync(patiently(t), &kgo.Record{Topic: "new"}).FirstErr(); !errors.Is(err, want) {
+		if err := client.ProduceSync(withTimeout(t), &kgo.Record{Topic: "new"}).FirstErr(); !errors.Is(err, want) {
 			t.Errorf("with the flags %q, a first event got %v", flags, err)
 		}
 	}

@@ -29,12 +29,12 @@ func TestConsumersGetTheTopicsCodecOrElseTheBrokers(t *testing.T) {
 			sent = append(sent, &kgo.Record{Topic: name, Value: []byte(value)})
 			fmt.Fprintf(&want, "%d %s\n", i, value)
 		}
-		harness.Must(t, producer(c).ProduceSync(patiently(t), sent...).FirstErr())
-		got := c.Client(kgo.ConsumeTopics(name)).PollFetches(patiently(t))
+		harness.Must(t, producer(c).ProduceSync(withTimeout(t), sent...).FirstErr())
+		got := c.Client(kgo.ConsumeTopics(name)).PollFetches(withTimeout(t))
 		if harness.Must(t, got.Err()); got.Records()[0].Attrs.CompressionType() != number {
 			t.Errorf("topic %s came with codec %d", name, got.Records()[0].Attrs.CompressionType())
 		}
-		kcat := exec.CommandContext(patiently(t), harness.Tool(t, "kcat"),
+		kcat := exec.CommandContext(withTimeout(t), harness.Tool(t, "kcat"),
 			"-C", "-b", c.Info().Kafka[0], "-t", name, "-c", "500", "-X", "check.crcs=true", "-f", `%o %s\n`)
 		if read := harness.Output(t, kcat); read != want.String() {
 			t.Errorf("from topic %s, kcat read something else:\n%.500s", name, read)
@@ -46,7 +46,7 @@ func TestProducingCreatesATopicWhereBrokersAllowIt(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Flags: map[up.Role][]string{up.Broker: {"--auto-create-partitions", "3"}}})
 	sent := events("new", 3, 30)
-	harness.Must(t, producer(c, kgo.AllowAutoTopicCreation()).ProduceSync(patiently(t), sent...).FirstErr())
+	harness.Must(t, producer(c, kgo.AllowAutoTopicCreation()).ProduceSync(withTimeout(t), sent...).FirstErr())
 	expectEvents(t, c.Client(kgo.ConsumeTopics("new")), sent)
 }
 
@@ -65,7 +65,7 @@ func TestRunningClientsFollowATopicThatGrows(t *testing.T) {
 		made, reached := 0, map[int32]bool{}
 		acked, read := map[place]string{}, map[place]string{}
 		flowTo := func(partitions int) {
-			for ctx := patiently(t); len(reached) < partitions; {
+			for ctx := withTimeout(t); len(reached) < partitions; {
 				var batch []*kgo.Record
 				for range 100 {
 					made++
@@ -76,14 +76,14 @@ func TestRunningClientsFollowATopicThatGrows(t *testing.T) {
 					acked[place{r.Partition, r.Offset}], reached[r.Partition] = string(r.Value), true
 				}
 			}
-			for ctx := patiently(t); len(read) < made; {
+			for ctx := withTimeout(t); len(read) < made; {
 				fetches := reader.PollFetches(ctx)
 				harness.Must(t, fetches.Err())
 				fetches.EachRecord(func(r *kgo.Record) { read[place{r.Partition, r.Offset}] = string(r.Value) })
 			}
 		}
 		flowTo(2)
-		grown, err := kadm.NewClient(c.Client()).UpdatePartitions(patiently(t), 50, name)
+		grown, err := kadm.NewClient(c.Client()).UpdatePartitions(withTimeout(t), 50, name)
 		harness.Must(t, err)
 		harness.Must(t, grown.Error())
 		flowTo(50)

@@ -30,7 +30,7 @@ func TestClientsStayInTheirZoneUntilItIsEmpty(t *testing.T) {
 	var sent []*kgo.Record
 	write := func(client *kgo.Client) {
 		more := events("t", 100, 500)
-		harness.Must(t, client.ProduceSync(patiently(t), more...).FirstErr())
+		harness.Must(t, client.ProduceSync(withTimeout(t), more...).FirstErr())
 		sent = append(sent, more...)
 	}
 

@@ -100,7 +100,7 @@ func TestPageOfKnownIssuesIsCurrent(t *testing.T) {
 			page.Row("["+issue.title+"]("+issue.file+")", issue.promises)
 		}
 	}
-	Check(t, "known-issues.md", page.String())
+	Check(t, "reference/known-issues.md", page.String())
 }
 
 func TestPageOfLimitsIsCurrent(t *testing.T) {
@@ -119,7 +119,7 @@ func TestPageOfLimitsIsCurrent(t *testing.T) {
 			page.Row(fmt.Sprintf("[%s](%s) ([test](../../%s))", limit.title, limit.file, files[limit.test]), limit.reason, limit.promises)
 		}
 	}
-	Check(t, "limits.md", page.String())
+	Check(t, "reference/limits.md", page.String())
 }
 
 func TestPromisesLinkToTheirLimits(t *testing.T) {

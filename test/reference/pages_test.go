@@ -24,7 +24,7 @@ func TestPageOfTopicSettingsIsCurrent(t *testing.T) {
 		page.Row(code(setting.Name), code(setting.Default), prose(setting.Doc))
 	}
 	page.Paragraph("These are accepted so that tools work, and have no effect on an object store: %s.", strings.Join(inert, ", "))
-	Check(t, "topic-settings.md", page.String())
+	Check(t, "reference/topic-settings.md", page.String())
 }
 
 func TestPageOfMetricsIsCurrent(t *testing.T) {
@@ -43,7 +43,7 @@ func TestPageOfMetricsIsCurrent(t *testing.T) {
 		}
 		page.Row(code(metric.Name), metric.Kind, strings.Join(metric.Labels, ", "), prose(metric.Help))
 	}
-	Check(t, "metrics.md", page.String())
+	Check(t, "reference/metrics.md", page.String())
 }
 
 func TestAMetricThatCannotBeReadIsAnError(t *testing.T) {

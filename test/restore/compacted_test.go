@@ -18,7 +18,7 @@ func TestCompactionGoesOnAfterARestore(t *testing.T) {
 	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Grace: 2 * time.Second})
 	run := must(keyed.Start(t.Context(), keyed.Config{
 		Kafka: c.Info().Kafka, Iceberg: c.Info().Iceberg, Topic: "accounts", Partitions: 3, Keys: 300, Rate: 500,
-		TombstoneShare: 0.2, TombstoneRetention: time.Hour, ReplayEvery: time.Second, Patience: harness.Patience,
+		TombstoneShare: 0.2, TombstoneRetention: time.Hour, ReplayEvery: time.Second, StallTimeout: harness.Timeout,
 		Violate: func(_ verify.Promise, format string, args ...any) { t.Errorf(format, args...) },
 	}))
 	defer run.Close()

@@ -26,8 +26,8 @@ import (
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -474,9 +474,9 @@ func TestARestoreFromAFileOlderThanAnErasureBringsNothingBack(t *testing.T) {
 			for _, name := range append(workers(c), "catalog-0") {
 				c.Kill(name)
 			}
-			c.Restart("store-0") // or an image that a killed node had sent could land after the others are deleted
+			c.Restart("store-0") // or a log object that a killed node had sent could land after the others are deleted
 			harness.Must(t, os.RemoveAll(c.Node("catalog-0").Dir))
-			harness.Must(t, c.Store().Delete(t.Context(), slices.Collect(maps.Keys(objects(c, backup.Folder)))...))
+			harness.Must(t, c.Store().Delete(t.Context(), slices.Collect(maps.Keys(objects(c, cataloglog.Folder)))...))
 			c.Restart("catalog-0")
 			for _, name := range workers(c) {
 				harness.Must(t, c.Up.Release(name))

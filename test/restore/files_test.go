@@ -15,12 +15,12 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
-// The catalog is lost together with all its images, and the only backup is from before a merge, a sweep and a topic.
+// The catalog is lost together with all its log objects, and the only backup is from before a merge, a sweep and a topic.
 func TestARestoreFromAnOldFileBringsBackAllThatTheTablesHave(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
@@ -50,13 +50,13 @@ func TestARestoreFromAnOldFileBringsBackAllThatTheTablesHave(t *testing.T) {
 		c.Kill(name)
 	}
 	for _, store := range c.Info().Role(up.Store) { // an outside store has no nodes
-		c.Restart(store.Name) // or an image that a killed node had sent could land after the others are deleted
+		c.Restart(store.Name) // or a log object that a killed node had sent could land after the others are deleted
 	}
 	harness.Must(t, os.RemoveAll(c.Node("catalog-0").Dir))
-	harness.Must(t, c.Store().Delete(ctx, slices.Collect(maps.Keys(objects(c, backup.Folder)))...))
+	harness.Must(t, c.Store().Delete(ctx, slices.Collect(maps.Keys(objects(c, cataloglog.Folder)))...))
 	c.Restart("catalog-0")
 	harness.Must(t, c.Up.Release("broker-0"), c.Up.Release("compactor-0"))
-	if left := objects(c, backup.Folder); len(left) > 0 {
+	if left := objects(c, cataloglog.Folder); len(left) > 0 {
 		t.Fatalf("the file is not the only backup: the bucket has %v", left)
 	}
 	account, accept := restore(t, c, "--from", file, "--unknown-topics", "revive")

@@ -16,7 +16,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -61,13 +61,13 @@ func TestABackupFromBeforeAMergeAndASweepIsRolledForward(t *testing.T) {
 	awaitTable(t, c, "tables.orders", folded)
 	awaitTable(t, c, "tables.clicks", acked(clicks))
 	awaitSweep(t, c)
-	for name := range objects(c, backup.Folder) {
+	for name := range objects(c, cataloglog.Folder) {
 		if strings.HasSuffix(name, ".backup") {
 			harness.Must(t, c.Store().Delete(ctx, name)) // so that only the file is left
 		}
 	}
 
-	// And this is only in the transcript.
+	// And this is only in the catalog log.
 	c.Kill("compactor-0")
 	before := objects(c, segment.Folder)
 	harness.Must(t, orders.Send(40))

@@ -147,7 +147,7 @@ func (k *clerk) mustTake(names ...string) {
 	k.t.Helper()
 	for _, counter := range names {
 		harness.Eventually(k.t, func() error {
-			ctx, cancel := context.WithTimeout(k.t.Context(), harness.Patience/2)
+			ctx, cancel := context.WithTimeout(k.t.Context(), harness.Timeout/2)
 			defer cancel()
 			return k.take(ctx, counter)
 		})
@@ -169,9 +169,9 @@ func (k *clerk) commitToTable() {
 }
 
 var (
-	// confirmedByImages wait for the bucket. The others are given out at once.
-	confirmedByImages = []string{"schema id", "slot", "snapshot number"}
-	givenAtOnce       = []string{"producer id", "producer id", "group generation"}
+	// confirmedByLogObjects wait for the bucket. The others are given out at once.
+	confirmedByLogObjects = []string{"schema id", "slot", "snapshot number"}
+	givenAtOnce           = []string{"producer id", "producer id", "group generation"}
 )
 
 // askInVain gives the cluster a chance to confirm what it should not. No verdict depends on how long that is.
@@ -179,7 +179,7 @@ func (k *clerk) askInVain() {
 	ctx, cancel := context.WithTimeout(k.t.Context(), time.Second)
 	defer cancel()
 	var asking sync.WaitGroup
-	for _, counter := range confirmedByImages {
+	for _, counter := range confirmedByLogObjects {
 		asking.Go(func() { _ = k.take(ctx, counter) })
 	}
 	asking.Wait()
@@ -216,14 +216,14 @@ func isRefusing(c *harness.Cluster, node string) bool {
 func TestNoIdentityIsGivenOutTwice(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	for name, mishap := range map[string]struct{ putBack, imagesSince bool }{
-		"the catalog is lost":                       {},
-		"it is put back to after the newest image":  {putBack: true},
-		"it is put back to before the newest image": {putBack: true, imagesSince: true},
+	for name, mishap := range map[string]struct{ rollback, logObjectsSince bool }{
+		"the catalog is lost":                               {},
+		"it is rolled back to after the newest log object":  {rollback: true},
+		"it is rolled back to before the newest log object": {rollback: true, logObjectsSince: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			dam, nodes := &imageDam{t: t}, []string{"broker-0", "compactor-0"}
+			dam, nodes := &logObjectDam{t: t}, []string{"broker-0", "compactor-0"}
 			c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Detour: dam.detour})
 			cat := must(catalog.Dial(catalog.EtcdConfig{Endpoints: c.Info().Catalog}))
 			defer cat.Close()
@@ -231,7 +231,7 @@ func TestNoIdentityIsGivenOutTwice(t *testing.T) {
 			takeAll := func() {
 				k.commitToTable()
 				k.mustTake(givenAtOnce...)
-				k.mustTake(confirmedByImages...)
+				k.mustTake(confirmedByLogObjects...)
 			}
 			c.CreateTopic(counted, 1)
 			takeAll()
@@ -242,13 +242,13 @@ func TestNoIdentityIsGivenOutTwice(t *testing.T) {
 				harness.Must(t, os.CopyFS(copied, os.DirFS(dir)))
 				c.Resume("catalog-0")
 			}
-			if mishap.imagesSince {
+			if mishap.logObjectsSince {
 				copyDisk()
 				takeAll()
 			}
-			// This stretches the half second for which no image has the newest changes.
+			// This stretches the half second for which no log object has the newest changes.
 			openDam := dam.shutUntil(cat)
-			if !mishap.imagesSince {
+			if !mishap.logObjectsSince {
 				copyDisk()
 			}
 			k.commitToTable()
@@ -260,7 +260,7 @@ func TestNoIdentityIsGivenOutTwice(t *testing.T) {
 			}
 			openDam()
 			harness.Must(t, os.RemoveAll(dir))
-			if mishap.putBack {
+			if mishap.rollback {
 				harness.Must(t, os.Rename(copied, dir))
 			}
 			c.Restart("catalog-0")

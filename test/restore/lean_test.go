@@ -207,7 +207,7 @@ func (l *leanTrial) copyDisks(members ...string) {
 	l.addQuiet()
 }
 
-func (l *leanTrial) putBack(members ...string) {
+func (l *leanTrial) rollBack(members ...string) {
 	for _, member := range members {
 		dir := l.c.Node(member).Dir
 		harness.Must(l.t, os.RemoveAll(dir), os.Rename(l.copyOf(member), dir))
@@ -254,7 +254,7 @@ func TestLeanEntriesOutliveMembersWithOldAndEmptyDisks(t *testing.T) {
 			member := anyMember()
 			l.copyDisks(member)
 			l.kill(l.members...)
-			l.putBack(member)
+			l.rollBack(member)
 			l.flicker()
 			l.c.Restart(l.members...)
 		},
@@ -275,7 +275,7 @@ func TestLeanEntriesOutliveMembersWithOldAndEmptyDisks(t *testing.T) {
 func TestLeanEntriesOutliveARollbackThatLosesPowerAgain(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	dam := &imageDam{t: t}
+	dam := &logObjectDam{t: t}
 	l := newLeanTrial(t, harness.Options{Catalogs: 3, Detour: dam.detour})
 	rollBack := func(members []string, killed ...string) func() {
 		return func() {
@@ -284,7 +284,7 @@ func TestLeanEntriesOutliveARollbackThatLosesPowerAgain(t *testing.T) {
 			l.copyDisks(members...)
 			l.kill(slices.Concat(l.members, killed)...)
 			openDam()
-			l.putBack(members...)
+			l.rollBack(members...)
 			l.release(killed...)
 			l.flicker()
 			l.c.Restart(l.members...)

@@ -49,7 +49,7 @@ func TestAClusterTakesOnLogBucketsAndLosesOneTogetherWithItsCatalog(t *testing.T
 	const topic = "orders"
 	var refuses atomic.Bool
 	zones := []string{"a", "b", "c"}
-	c := harness.Start(t, harness.Options{Brokers: 3, Zones: zones, Detour: refusingImages(t, &refuses)})
+	c := harness.Start(t, harness.Options{Brokers: 3, Zones: zones, Detour: refusingLogObjects(t, &refuses)})
 	c.CreateTopic(topic, 30)
 	h := history{t: t, values: map[place]string{}, acked: map[place]time.Time{}}
 	stop := h.flowThrough(c, zones, topic)
@@ -109,7 +109,7 @@ func TestARestoreWithoutTwoLogBucketsSkipsOffsetsAndSaysSo(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	var refuses atomic.Bool
-	c := harness.Start(t, harness.Options{Brokers: 1, LogStoreProfile: "fast", Detour: refusingImages(t, &refuses)})
+	c := harness.Start(t, harness.Options{Brokers: 1, LogStoreProfile: "fast", Detour: refusingLogObjects(t, &refuses)})
 	c.CreateTopic("orders", 1)
 	send := func() int64 {
 		return must(c.Client().ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: []byte("x")}).First()).Offset

@@ -13,13 +13,13 @@ import (
 	"github.com/tarnhq/tarn/test/tier"
 )
 
-func TestAPutBackPastALostSegmentRepeatsNoOffset(t *testing.T) {
+func TestARollbackPastALostSegmentRepeatsNoOffset(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	for _, how := range []string{"missing", "damaged"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
-			putBackPastALostSegment(t, how == "damaged", func(k *clerk) {
+			rollBackPastALostSegment(t, how == "damaged", func(k *clerk) {
 				k.mustTake("offset", "offset")
 				k.Kill("broker-0")
 				k.Kill("catalog-0")
@@ -29,18 +29,18 @@ func TestAPutBackPastALostSegmentRepeatsNoOffset(t *testing.T) {
 }
 
 // No later claim proves this loss.
-func TestAPutBackWithItsLastSegmentRepeatsNoOffsetIfABrokerOutlivesTheCatalog(t *testing.T) {
+func TestARollbackWithItsLastSegmentRepeatsNoOffsetIfABrokerOutlivesTheCatalog(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	putBackPastALostSegment(t, false, func(k *clerk) {
+	rollBackPastALostSegment(t, false, func(k *clerk) {
 		k.Kill("catalog-0")
 		k.Drain("broker-0")
 	})
 }
 
-// putBackPastALostSegment calls crash after that segment's commit, to end the broker and the catalog.
-func putBackPastALostSegment(t *testing.T, damaged bool, crash func(*clerk)) {
-	dam := &imageDam{t: t}
+// rollBackPastALostSegment calls crash after that segment's commit, to end the broker and the catalog.
+func rollBackPastALostSegment(t *testing.T, damaged bool, crash func(*clerk)) {
+	dam := &logObjectDam{t: t}
 	c := harness.Start(t, harness.Options{Brokers: 1, Detour: dam.detour})
 	cat := must(catalog.Dial(catalog.EtcdConfig{Endpoints: c.Info().Catalog}))
 	defer cat.Close()

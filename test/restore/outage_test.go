@@ -32,10 +32,10 @@ type outage struct {
 }
 
 // With larger flags it measures the outages of a fleet. See journal/one-run.md.
-func TestAllNodesComeBackAfterARestartAndAPutBackOfThreeMembers(t *testing.T) {
+func TestAllNodesComeBackAfterARestartAndARollbackOfThreeMembers(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	dam := &imageDam{t: t}
+	dam := &logObjectDam{t: t}
 	c := harness.Start(t, harness.Options{Brokers: *outageBrokers, Compactors: 1, Catalogs: 3, PortBase: *outagePortBase, Detour: dam.detour})
 	o := outage{t: t, c: c, w: newWitness(t, c)}
 	for _, member := range c.Info().Role(up.Catalog) {
@@ -47,8 +47,8 @@ func TestAllNodesComeBackAfterARestartAndAPutBackOfThreeMembers(t *testing.T) {
 	for range *outageRestarts {
 		o.restart()
 	}
-	o.putBack(dam, workers(c)) // no node remembers the lost revisions, so claims can make up for them
-	o.putBack(dam, nil)
+	o.rollBack(dam, workers(c)) // no node remembers the lost revisions, so claims can make up for them
+	o.rollBack(dam, nil)
 	stop()
 	o.w.check(c)
 	t.Logf("%d events were checked", len(o.w.told))
@@ -74,9 +74,9 @@ func (o outage) restart() {
 	}
 }
 
-// putBack replaces every member's disk with a copy, since which events have been acknowledged that only claims tell of.
+// rollBack replaces every member's disk with a copy, since which events have been acknowledged that only claims tell of.
 // The killed nodes die with the members, and start with them.
-func (o outage) putBack(dam *imageDam, killed []string) {
+func (o outage) rollBack(dam *logObjectDam, killed []string) {
 	cat := must(catalog.Dial(catalog.EtcdConfig{Endpoints: o.c.Info().Catalog, Prefix: "/tarn/"}))
 	defer cat.Close()
 	copyOf := func(member string) string { return filepath.Join(o.c.Dir, "copy-"+member) }
@@ -105,7 +105,7 @@ func (o outage) putBack(dam *imageDam, killed []string) {
 	o.w.awaitAcks()
 	written := time.Since(back)
 	o.awaitJoins(joins)
-	o.t.Logf("put-back with %d nodes killed: writes had caught up after %.1f s, and all nodes were ready after %.1f s",
+	o.t.Logf("rollback with %d nodes killed: writes had caught up after %.1f s, and all nodes were ready after %.1f s",
 		len(killed), written.Seconds(), time.Since(back).Seconds())
 }
 
@@ -146,7 +146,7 @@ func (o outage) awaitJoins(before map[string]int) {
 }
 
 func (o outage) awaitReady(names ...string) {
-	ctx, cancel := context.WithTimeout(o.t.Context(), harness.Patience)
+	ctx, cancel := context.WithTimeout(o.t.Context(), harness.Timeout)
 	defer cancel()
 	harness.Must(o.t, o.c.Up.WaitReady(ctx, names...))
 }

@@ -106,8 +106,8 @@ func newStampers(t *testing.T, c *harness.Cluster) *stampers {
 	return &stampers{t: t, c: c}
 }
 
-func (all *stampers) patiently(do func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(all.t.Context(), harness.Patience)
+func (all *stampers) withTimeout(do func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(all.t.Context(), harness.Timeout)
 	defer cancel()
 	return do(ctx)
 }
@@ -139,7 +139,7 @@ func (all *stampers) flow(count int) (stop func()) {
 				if sequence > remembered && rand.N(4) == 0 {
 					sequence -= 1 + rand.N(remembered)
 				}
-				if err := all.patiently(func(ctx context.Context) error { return s.send(ctx, sequence) }); err != nil {
+				if err := all.withTimeout(func(ctx context.Context) error { return s.send(ctx, sequence) }); err != nil {
 					if all.t.Context().Err() == nil {
 						all.t.Error(err)
 					}
@@ -161,7 +161,7 @@ func (all *stampers) addQuiet() {
 	s := all.newStamper()
 	all.quiet = append(all.quiet, s)
 	for sequence := range 2 {
-		harness.Must(all.t, all.patiently(func(ctx context.Context) error { return s.send(ctx, sequence) }))
+		harness.Must(all.t, all.withTimeout(func(ctx context.Context) error { return s.send(ctx, sequence) }))
 	}
 }
 
@@ -173,7 +173,7 @@ func (all *stampers) retryQuiet() {
 	for i, s := range all.quiet {
 		running.Go(func() {
 			for sequence := 0; sequence < len(s.offsets) && errs[i] == nil; sequence++ {
-				errs[i] = all.patiently(func(ctx context.Context) error { return s.send(ctx, sequence) })
+				errs[i] = all.withTimeout(func(ctx context.Context) error { return s.send(ctx, sequence) })
 			}
 		})
 	}

@@ -84,7 +84,7 @@ var changes = []change{
 func (s *scene) play(topic string, steps []step) {
 	s.t.Helper()
 	// The library waits five seconds, which is a speed that busy cores may not have.
-	registry, err := sr.NewClient(sr.URLs(s.Info().Registry), sr.HTTPClient(&http.Client{Timeout: harness.Patience}))
+	registry, err := sr.NewClient(sr.URLs(s.Info().Registry), sr.HTTPClient(&http.Client{Timeout: harness.Timeout}))
 	harness.Must(s.t, err)
 	for _, step := range steps {
 		var prefix []byte
@@ -208,7 +208,7 @@ func TestTheTablesOfThePreviousReleaseGiveTheRightAnswersAfterAnUpgrade(t *testi
 	}
 
 	s.Upgrade()
-	// Plain JSON whose type had drifted is right or away, whether or not the backfill has come to it.
+	// Plain JSON whose type had drifted is right or unavailable, whether or not the backfill has come to it.
 	for _, c := range all {
 		if c.topic == quoted.topic || c.topic == "drifted" {
 			s.awaitRight("live", c)
@@ -246,7 +246,7 @@ func TestAnUpgradedTableThatNoCompactorHasCommittedIsRightOrFails(t *testing.T) 
 	s.Kill("compactor-0")
 	s.Upgrade()
 
-	rightOrAway := func(namespace string) error {
+	rightOrUnavailable := func(namespace string) error {
 		rows, failure := s.ask("SELECT sum(total)::INT FROM " + namespace + ".quoted")
 		if slices.Equal(rows, []string{"30"}) || strings.Contains(failure, "older rows are being backfilled") {
 			return nil
@@ -256,8 +256,8 @@ func TestAnUpgradedTableThatNoCompactorHasCommittedIsRightOrFails(t *testing.T) 
 		}
 		return fmt.Errorf("the sum in %s is %q, want 30 or an error", namespace, rows)
 	}
-	harness.Must(t, rightOrAway("live"))
-	harness.Must(t, rightOrAway("tables"))
+	harness.Must(t, rightOrUnavailable("live"))
+	harness.Must(t, rightOrUnavailable("tables"))
 }
 
 // With the later version's columns, the long list would have 200 million nulls. So its file is never merged or backfilled.

@@ -129,7 +129,7 @@ func TestASchemaEvolvesAndIsDeletedWhileTrafficFlows(t *testing.T) {
 
 	expectTyped := func(namespace string) {
 		for _, f := range formats {
-			// Protobuf's older rows get an empty city, and the name is away until they have it.
+			// Protobuf's older rows get an empty city, and the name is unavailable until they have it.
 			query := `SELECT count(*) FILTER (` + agrees + ` AND _kafka_value IS NULL), count(nullif(city, '')) > 0, count(nullif(city, '')) < count(*) FROM ` + namespace + f.topic
 			harness.Eventually(t, func() error {
 				if _, failure := s.ask(query); strings.Contains(failure, "being backfilled") {

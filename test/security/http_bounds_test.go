@@ -15,7 +15,7 @@ import (
 	"github.com/tarnhq/tarn/test/harness"
 )
 
-func TestEveryListenerCutsOffSlowAndOversizedStrangers(t *testing.T) {
+func TestEveryListenerCutsOffSlowAndOversizedUnauthenticatedClients(t *testing.T) {
 	t.Parallel()
 	w := startWeb(t, harness.Options{Brokers: 1, Compactors: 1, SQL: true})
 	info, feed := w.Info(), w.Feed(secret, 1)
@@ -34,7 +34,7 @@ func TestEveryListenerCutsOffSlowAndOversizedStrangers(t *testing.T) {
 				return
 			}
 			defer conn.Close()
-			conn.SetDeadline(time.Now().Add(harness.Patience))
+			_ = conn.SetDeadline(time.Now().Add(harness.Timeout))
 			if secure {
 				conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
 			}

@@ -31,7 +31,7 @@ func dialBroker(t *testing.T, address string, dial login.DialFunc) line {
 	t.Helper()
 	conn, err := dial(t.Context(), "tcp", address)
 	check(t, err)
-	conn.SetDeadline(time.Now().Add(harness.Patience))
+	_ = conn.SetDeadline(time.Now().Add(harness.Timeout))
 	t.Cleanup(func() { conn.Close() })
 	return line{conn}
 }
@@ -98,7 +98,7 @@ func (l line) wantClosed(t *testing.T, who string, req kmsg.Request) {
 	}
 }
 
-func TestEveryKafkaAPIRefusesStrangersAndUsersWithoutRights(t *testing.T) {
+func TestEveryKafkaAPIRefusesUnauthenticatedClientsAndUsersWithoutRights(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1, StoreProfile: "none"})
@@ -170,7 +170,7 @@ func TestEveryKafkaAPIRefusesStrangersAndUsersWithoutRights(t *testing.T) {
 		wrong.wantClosed(t, "a client with a wrong password", r.request)
 
 		if key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate {
-			inEveryVersion(r, func() { dialBroker(t, broker, login.DialTLS(ca)).wantClosed(t, "a stranger", r.request) })
+			inEveryVersion(r, func() { dialBroker(t, broker, login.DialTLS(ca)).wantClosed(t, "an unauthenticated client", r.request) })
 			halfway := dialBroker(t, broker, login.DialTLS(ca))
 			halfway.errorsOf(t, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "SCRAM-SHA-256"})
 			if failed, _ := halfway.errorsOf(t, &kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("n,,n=admin,r=nonce")}); failed != nil {

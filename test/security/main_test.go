@@ -1,4 +1,4 @@
-// Package security tests a secured cluster from outside, as strangers, users
+// Package security tests a secured cluster from outside, as unauthenticated clients, users
 // and operators meet it. See docs/operate/security.md.
 package security
 

@@ -133,7 +133,7 @@ func TestNodesRefuseToListenBeyondLoopbackWithoutAuthentication(t *testing.T) {
 	const tls = " --tls-ca ca --tls-cert cert --tls-key key"
 	broker, member, store := "broker --id 0 --advertise h:1", "catalog --dir d", "store --dir d --store-id s"
 	command := func(args string) *exec.Cmd {
-		ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+		ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 		t.Cleanup(cancel)
 		cmd := exec.CommandContext(ctx, harness.Binary(t), strings.Fields(strings.ReplaceAll(args, "PORT", fmt.Sprint(port)))...)
 		cmd.Dir, cmd.Env = dir, append(os.Environ(), "TARN_S3_ACCESS_KEY=a", "TARN_S3_SECRET_KEY=s")
@@ -254,7 +254,7 @@ func TestOpenClusterCanBeSecuredWithItsData(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	harness.Admit(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Timeout)
 	defer cancel()
 	cfg := up.Config{Binary: harness.Binary(t), Dir: t.TempDir(), FreePorts: true, Brokers: 1, Catalogs: 3, StoreProfile: "none"}
 	tarn := func(input string, args ...string) *exec.Cmd {
@@ -282,44 +282,44 @@ func TestOpenClusterCanBeSecuredWithItsData(t *testing.T) {
 	}
 }
 
-func TestStrangersNeitherFillNorHoldTheCatalogsPorts(t *testing.T) {
+func TestUnauthenticatedClientsNeitherFillNorHoldTheCatalogsPorts(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1, StoreProfile: "none"})
 	member := c.Node("catalog-0")
-	var strangers sync.WaitGroup
-	defer strangers.Wait()
+	var callers sync.WaitGroup
+	defer callers.Wait()
 	for _, address := range []string{member.Address, argumentOf(member, "--peer-listen")} {
 		const extra = 50
 		var open atomic.Int32
 		began := time.Now()
-		for range certs.MaxStrangers + extra {
+		for range certs.MaxUnauthenticated + extra {
 			conn := must(net.Dial("tcp", address))
 			open.Add(1)
-			strangers.Go(func() {
+			callers.Go(func() {
 				defer open.Add(-1)
 				defer conn.Close()
 				// The start of a handshake, and then a byte before any read can time out.
-				for next := "\x16\x03\x01\x10\x00"; time.Since(began) < harness.Patience; next = "a" {
+				for next := "\x16\x03\x01\x10\x00"; time.Since(began) < harness.Timeout; next = "a" {
 					conn.SetDeadline(time.Now().Add(time.Second))
 					io.WriteString(conn, next)
 					if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 						return
 					}
 				}
-				t.Errorf("%s kept a stranger", address)
+				t.Errorf("%s kept an unauthenticated client", address)
 			})
 		}
 		harness.Eventually(t, func() error {
-			if n := open.Load(); n > certs.MaxStrangers {
-				return fmt.Errorf("%s holds %d strangers", address, n)
+			if n := open.Load(); n > certs.MaxUnauthenticated {
+				return fmt.Errorf("%s holds %d unauthenticated clients", address, n)
 			}
 			return nil
 		})
-		if open.Load() < certs.MaxStrangers-extra {
-			t.Errorf("%s dropped its strangers only when their time was up", address)
+		if open.Load() < certs.MaxUnauthenticated-extra {
+			t.Errorf("%s dropped its unauthenticated clients only when their time was up", address)
 		}
 	}
 	if opened := opensCatalog(t, c, must(up.NodeTLS(c.Dir)), member); len(opened) != 4 {
-		t.Errorf("among strangers, a node opened only %v", opened)
+		t.Errorf("among unauthenticated clients, a node opened only %v", opened)
 	}
 }

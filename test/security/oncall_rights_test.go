@@ -22,7 +22,7 @@ func (w web) beginPost(who, url string) (finish func(body string) (status int)) 
 	request.Header.Set("Authorization", who)
 	request.Header.Set("Expect", "100-continue")
 	transport := w.transport.Clone()
-	transport.ExpectContinueTimeout = harness.Patience
+	transport.ExpectContinueTimeout = harness.Timeout
 	w.t.Cleanup(transport.CloseIdleConnections)
 	answered := make(chan int, 1)
 	go func() {

@@ -61,7 +61,7 @@ func TestBrokerWithoutItsCatalogStopsServingButRefusesNobody(t *testing.T) {
 	select {
 	case err := <-produced:
 		check(t, err)
-	case <-time.After(harness.Patience):
+	case <-time.After(harness.Timeout):
 		t.Fatal("the producer did not carry on")
 	}
 }

@@ -71,7 +71,7 @@ func (w web) token(who string) string {
 }
 
 func (w web) ask(who, method, url, body string) (status int, _ string) {
-	ctx, cancel := context.WithTimeout(w.t.Context(), harness.Patience)
+	ctx, cancel := context.WithTimeout(w.t.Context(), harness.Timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	w.must(err)

@@ -77,7 +77,7 @@ func (c *committer) run(t *testing.T, perSecond, seconds int) *commitRun {
 		return send()
 	})
 	c.coordinator.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-		if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, groupstore.NoteFolder) {
+		if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, groupstore.OffsetRecordFolder) {
 			run.puts.Add(1)
 		}
 		return do()
@@ -126,7 +126,7 @@ func (c *committer) run(t *testing.T, perSecond, seconds int) *commitRun {
 }
 
 // All times are simulated.
-func TestCommitsInTheBackgroundKeepUpAndShareTheirTransactionsAndNotes(t *testing.T) {
+func TestCommitsInTheBackgroundKeepUpAndShareTheirTransactionsAndOffsetRecords(t *testing.T) {
 	const seconds = 3
 	for name, c := range map[string]struct {
 		partitions int32
@@ -140,7 +140,7 @@ func TestCommitsInTheBackgroundKeepUpAndShareTheirTransactionsAndNotes(t *testin
 				if run.failed > 0 || run.failedHeartbeats > 0 || run.slowest > 500*time.Millisecond {
 					t.Error("they fall behind")
 				}
-				// A coordinator leaves 5 ms between such transactions, and 100 ms between notes.
+				// A coordinator leaves 5 ms between such transactions, and 100 ms between offset records.
 				if run.txns.Load() > 200*seconds || run.puts.Load() > 15*seconds {
 					t.Error("they cost too much")
 				}

@@ -37,7 +37,7 @@ func (w *world) addCompaction(ctx context.Context, config *load.Config) (stop fu
 		Topic: "accounts", Partitions: pick[int32](random, 1, 3, 24), Keys: pick(random, 24, 100, 400), Rate: 15, Seed: w.Seed,
 		HotKeys: random.IntN(3) == 0, TombstoneShare: pick(random, 0.1, 0.4),
 		MinLag: pick(random, 0, 0, 15*time.Second), TombstoneRetention: pick(random, time.Second, 30*time.Second),
-		AwaitTombstones: true, ReplayEvery: 2 * time.Second, Patience: 3 * time.Minute, MayForget: config.MayForget, Violate: w.violate,
+		AwaitTombstones: true, ReplayEvery: 2 * time.Second, StallTimeout: 3 * time.Minute, MayForget: config.MayForget, Violate: w.violate,
 	}))
 	torment, settle := config.During, config.BeforeReadBack
 	config.During = func(traffic context.Context) {

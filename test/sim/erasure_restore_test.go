@@ -10,8 +10,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/restore"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -20,21 +20,21 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-func (c *clerk) backUp() *backup.Image {
+func (c *clerk) backUp() *cataloglog.LogObject {
 	time.Sleep(30 * time.Second)
-	return must(backup.Take(c.t.Context(), c.catalog))
+	return must(cataloglog.Take(c.t.Context(), c.catalog))
 }
 
-// restoreFrom loses the catalog and all newer images. Only brokers run afterwards, so nothing is erased a second time.
-func (c *clerk) restoreFrom(old *backup.Image) {
+// restoreFrom loses the catalog and all newer log objects. Only brokers run afterwards, so nothing is erased a second time.
+func (c *clerk) restoreFrom(old *cataloglog.LogObject) {
 	ctx := c.t.Context()
 	c.end()
-	for _, image := range c.store.Objects(backup.Folder) {
-		must(0, c.store.Delete(ctx, image.Name))
+	for _, logObject := range c.store.Objects(cataloglog.Folder) {
+		must(0, c.store.Delete(ctx, logObject.Name))
 	}
 	c.catalog = catalog.NewMemory()
 	c.link = c.catalog
-	must(restore.Run(ctx, restore.Config{Catalog: c.catalog, Store: c.store, Bucket: bucket, Backups: []*backup.Image{old}, Logger: slog.New(slog.DiscardHandler)}))
+	must(restore.Run(ctx, restore.Config{Catalog: c.catalog, Store: c.store, Bucket: bucket, Backups: []*cataloglog.LogObject{old}, Logger: slog.New(slog.DiscardHandler)}))
 	must(0, restore.Accept(ctx, c.catalog, c.store, must(cluster.VisitAnyLevel(ctx, c.catalog, c.store)).Identity().Restore))
 	c.restartAll(c.brokers())
 	time.Sleep(rejoinTime)
@@ -63,6 +63,33 @@ func TestAnErasureOutlastsARestoreFromABackupThatIsOlder(t *testing.T) {
 		must(0, restore.Release(c.t.Context(), c.catalog, c.store))
 		c.await(r, erasure.Gone)
 		c.expect("0:a=1 2:b=1 4:c=1")
+	})
+}
+
+// No compactor runs, so none puts the erasure into the catalog again.
+func TestBrokersKnowOfAnErasureThatTheRestoredCatalogLacks(t *testing.T) {
+	withClerk(t, time.Minute, uncompacted, func(c *clerk) {
+		ctx := c.t.Context()
+		c.write("a=1 P=1")
+		old := c.backUp()
+		r := c.order()
+		c.restoreFrom(old)
+		if got, err := c.Receipt(ctx, r.ID); got != r {
+			c.t.Errorf("its receipt is %+v, %v; want %+v", got, err, r)
+		}
+		if got, err := c.List(ctx); len(got) != 1 || got[0] != r {
+			c.t.Errorf("the list is %+v, %v; want %+v", got, err, r)
+		}
+		if got, err := c.Receipt(ctx, r.ID+"0"); err == nil {
+			c.t.Errorf("another id has the receipt %+v", got)
+		}
+		if got, err := c.eraser("other", c.transport).Receipt(ctx, r.ID); err == nil {
+			c.t.Errorf("another topic has the receipt %+v", got)
+		}
+
+		c.restartAll(c.compactors())
+		c.await(r, erasure.Hidden)
+		c.expect("0:a=1")
 	})
 }
 
@@ -203,7 +230,7 @@ func (c *clerk) transact(events string, end kgo.TransactionEndTry) {
 
 // The table is written again from segments, for which the restore has to know which transactions were committed.
 func TestARestoreFromABackupThatIsOlderThanAnErasureKeepsOnlyCommittedTransactions(t *testing.T) {
-	for name, losesNotes := range map[string]bool{"with their notes": false, "without": true} {
+	for name, losesRecords := range map[string]bool{"with their offset records": false, "without": true} {
 		t.Run(name, func(t *testing.T) {
 			withClerk(t, time.Minute, uncompacted, func(c *clerk) {
 				c.transact("a=1", kgo.TryCommit)
@@ -213,7 +240,7 @@ func TestARestoreFromABackupThatIsOlderThanAnErasureKeepsOnlyCommittedTransactio
 				c.write("P=1 d=1")
 				c.await(c.order(), erasure.Hidden)
 				c.expect("0:a=1 1:b=1 4:d=1")
-				if losesNotes {
+				if losesRecords {
 					for _, note := range c.store.Objects("offsets/") {
 						must(0, c.store.Delete(c.t.Context(), note.Name))
 					}

@@ -17,8 +17,8 @@ const (
 	// longest outlasts every lease and timeout in a node, and the sweep's horizon.
 	longest = 30 * time.Second
 	maxLate = 25 * time.Second
-	// trapPatience is how long a trap waits for its call.
-	trapPatience = 6 * time.Second
+	// trapTimeout is how long a trap waits for its call.
+	trapTimeout = 6 * time.Second
 )
 
 // A strike is one fault in progress.
@@ -91,7 +91,7 @@ var faults = []fault{
 		s.skew.Store(int64(pick(s.random, 2*time.Second, time.Minute, 24*time.Hour, 1000*time.Hour)) * pick[int64](s.random, -1, 1))
 		s.during(func() { s.skew.Store(0) })
 	}},
-	{"hasty-horizon", (*world).compactors, false, strike.hurryHorizon},
+	{"hasty-horizon", (*world).compactors, false, strike.rushHorizon},
 	{"history-compacted", (*world).compactors, false, func(s strike) { s.world.catalog.Compact() }},
 	// Deleting a topic fails every commit that is under way.
 	{"topic-churn", (*world).brokers, false, func(s strike) {
@@ -124,9 +124,9 @@ func (s strike) withStore(f objstore.Faults) {
 	s.during(func() { s.process.store.SetFaults(calmStore) })
 }
 
-// hurryHorizon keeps the horizon at the writers' heels. How far it trails may
+// rushHorizon keeps the horizon at the writers' heels. How far it trails may
 // decide whether they get anything done, but never whether it is safe.
-func (s strike) hurryHorizon() {
+func (s strike) rushHorizon() {
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.during(cancel)
 	member, trail := must(cluster.Join(context.Background(), s.world.catalog, s.world.store)), cluster.Generation(s.random.IntN(3))
@@ -154,7 +154,7 @@ func (s strike) atCall(do func()) bool {
 	disarm := s.arm(t)
 	select {
 	case <-done:
-	case <-time.After(trapPatience):
+	case <-time.After(trapTimeout):
 	}
 	if !disarm() {
 		return false

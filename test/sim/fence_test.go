@@ -130,7 +130,7 @@ func TestEveryKindOfWriteIsRefusedWhenFenced(t *testing.T) {
 			"an append": "band/", "a checkpoint": "band/ checkpoint/", "a layout": "layout/", "a proposal": "proposal/",
 			"a table's commit": "table/ proposal/", "DeleteRecords": "table/", "a deleted topic's keys": "band/ checkpoint/ table/ layout/ proposal/",
 			"a group": "groups/", "the routing": "routes/cells", "traffic": "traffic/", "a band's weight": "weights/", "a compactor's report": "crew/",
-			"the transcript": "transcript/", "a node's report": "pulse/", "a transaction": "txn/",
+			"the catalog log": "transcript/", "a node's report": "pulse/", "a transaction": "txn/",
 		} {
 			if !probe.refused[kind] {
 				t.Errorf("%s was never written, so never tried; these were: %q", what, slices.Sorted(maps.Keys(probe.refused)))

@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -82,7 +83,7 @@ func TestARestoreFromAnOldFileBringsNoDeletedKeyBack(t *testing.T) {
 			l.write("a=1 b=1 c=1")
 			time.Sleep(time.Minute)
 			l.loseAndRestoreCatalog()
-			file := must(backup.Take(ctx, l.catalog))
+			file := must(cataloglog.Take(ctx, l.catalog))
 			l.skip(time.Hour)
 			l.write("a b=2")
 			l.expect(4*time.Minute, "2:c=1 4:b=2")
@@ -163,11 +164,11 @@ func TestScrubbingGivesACompactedFileItsHoleMap(t *testing.T) {
 	})
 }
 
-// restoreFromFile loses the catalog and all images, and leaves no node running.
-func (l *ledger) restoreFromFile(file *backup.Image) {
+// restoreFromFile loses the catalog and all log objects, and leaves no node running.
+func (l *ledger) restoreFromFile(file *cataloglog.LogObject) {
 	l.end()
-	for _, image := range l.store.Objects(backup.Folder) {
-		must(0, l.store.Memory.Delete(l.t.Context(), image.Name))
+	for _, logObject := range l.store.Objects(cataloglog.Folder) {
+		must(0, l.store.Memory.Delete(l.t.Context(), logObject.Name))
 	}
 	fresh := catalog.NewMemory()
 	must(0, l.restoreInto(fresh, file))
@@ -188,7 +189,7 @@ func TestARepairAfterARestoreFromAnOldFileBringsNoDeletedKeyBack(t *testing.T) {
 		l.alter(topic.MinCompactionLagMs, "120000")
 		l.write("b=2")
 		l.expect(time.Minute, "1:b=1 2:c=1 4:d=1 5:b=2")
-		file := must(backup.Take(l.t.Context(), l.catalog))
+		file := must(cataloglog.Take(l.t.Context(), l.catalog))
 		l.expect(6*time.Minute, "2:c=1 4:d=1 5:b=2")
 
 		l.restoreFromFile(file)

@@ -24,6 +24,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -45,7 +46,7 @@ var numbersInKey = regexp.MustCompile(`\b[0-9a-f-]*[0-9][0-9a-f-]*\b`)
 // keysByKind returns the last key of each kind that has a value.
 func (w *world) keysByKind() map[string]string {
 	keys := map[string]string{}
-	for _, item := range slices.Concat(must(w.catalog.Read(context.Background(), catalog.Latest, backup.OwnKeys()...)).Ranges...) {
+	for _, item := range slices.Concat(must(w.catalog.Read(context.Background(), catalog.Latest, cataloglog.OwnKeys()...)).Ranges...) {
 		if len(item.Value) > 0 {
 			keys[numbersInKey.ReplaceAllString(item.Key, "#")] = item.Key
 		}
@@ -97,7 +98,8 @@ func (n *tenant) moveIn() {
 	member := must(cluster.Join(ctx, n.catalog, n.store))
 	must(settings.SuperUsers.Agree(ctx, member, settings.Wish[[]string]{}, slog.New(slog.DiscardHandler)))
 	must(settings.Grace.Agree(ctx, member, settings.Wish[time.Duration]{}, slog.New(slog.DiscardHandler)))
-	must(lane.OpenSecret(ctx, n.catalog, member, nil, 0))
+	_, _, err := lane.OpenSecret(ctx, n.catalog, member, nil, 0)
+	must(0, err)
 	must(0, member.SetUpgrade(ctx, cluster.Upgrade{From: level.Newest - 1, Stage: cluster.Done}))
 	must(member.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{cluster.KeepFiles(nil)}}))
 	for range 4 {
@@ -234,7 +236,7 @@ func forEachKind(t *testing.T, test func(n *tenant, kind, key string)) {
 	withTenant(t, func(n *tenant) {
 		n.end()
 		keys := n.keysByKind()
-		for _, family := range backup.RecordedKeys() {
+		for _, family := range cataloglog.RecordedKeys() {
 			if family.Start != lane.EntryPrefix && !slices.ContainsFunc(slices.Collect(maps.Values(keys)), family.Contains) {
 				t.Errorf("this test writes no key under %s", family.Start)
 			}
@@ -247,8 +249,8 @@ func forEachKind(t *testing.T, test func(n *tenant, kind, key string)) {
 	})
 }
 
-// vouchForBucket is `tarn move`. With no node running, only an operator can tell the bucket from a copy.
-func (n *tenant) vouchForBucket() {
+// confirmBucket is `tarn move`. With no node running, only an operator can tell the bucket from a copy.
+func (n *tenant) confirmBucket() {
 	ctx := n.t.Context()
 	member := must(backup.Visit(ctx, n.catalog, n.store))
 	must(0, backup.Move(ctx, member, backup.MoveConfig{
@@ -258,14 +260,14 @@ func (n *tenant) vouchForBucket() {
 	}))
 }
 
-func TestEveryKindOfDamagedKeyIsNamedAndMended(t *testing.T) {
+func TestEveryKindOfDamagedKeyIsNamedAndRepaired(t *testing.T) {
 	tier.Slow(t)
 	forEachKind(t, func(n *tenant, kind, key string) {
 		if found := n.check(); !strings.Contains(found, key) && !slices.Contains(uncheckedKinds, kind) {
 			n.t.Errorf("%s is damaged, and a check finds %q", key, found)
 		}
 		if key == "cluster/addresses" {
-			n.vouchForBucket()
+			n.confirmBucket()
 		}
 		n.repair()
 	})
@@ -279,7 +281,7 @@ func TestNoKindOfDamagedKeyLosesAnything(t *testing.T) {
 		n.restartAll(n.nodes)
 		time.Sleep(rejoinTime)
 		if key == "cluster/addresses" {
-			n.vouchForBucket()
+			n.confirmBucket()
 		}
 		if slices.ContainsFunc(stopWrites, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
 			n.repair()
@@ -304,7 +306,7 @@ func TestADamagedFenceStopsNoWriteWithoutACompactor(t *testing.T) {
 }
 
 func (n *tenant) trimBesideDamage(worsen func(key string)) error {
-	// The damaged lane is not the one that is written to, so no producer's need brings on the mend.
+	// The damaged lane is not the one that is written to, so no producer's need brings on the repair.
 	client := n.kafkaClient(kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()))
 	must(kadm.NewClient(client).CreateTopic(n.t.Context(), 2*lane.Slots, -1, nil, "wide"))
 	must(0, client.ProduceSync(n.t.Context(), &kgo.Record{Topic: "wide", Partition: 2*lane.Slots - 1}).FirstErr())
@@ -339,7 +341,7 @@ func TestABandIsTrimmedThoughOneLanesCheckpointKeyIsDamaged(t *testing.T) {
 	})
 }
 
-func TestABandIsTrimmedThoughNoImageHasItsDamagedCheckpoint(t *testing.T) {
+func TestABandIsTrimmedThoughNoLogObjectHasItsDamagedCheckpoint(t *testing.T) {
 	withTenant(t, func(n *tenant) {
 		knownbug.Shows(n.t, n.trimBesideDamage(func(key string) {
 			must(n.catalog.Commit(n.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(key, []byte("damaged as it was written"))}}))
@@ -347,11 +349,11 @@ func TestABandIsTrimmedThoughNoImageHasItsDamagedCheckpoint(t *testing.T) {
 	})
 }
 
-func TestADamagedEntryThatNoImageHasIsTakenFromItsClaim(t *testing.T) {
+func TestADamagedEntryThatNoLogObjectHasIsTakenFromItsClaim(t *testing.T) {
 	withTenant(t, func(n *tenant) {
 		for _, following := range []int{0, 2} {
 			n.write()
-			n.delayImages(time.Hour)
+			n.delayLogObjects(time.Hour)
 			n.write()
 			key := n.keysByKind()["band/#/#"]
 			for range following {

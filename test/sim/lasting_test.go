@@ -17,7 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/tarnhq/tarn/internal/cli/wire"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -32,8 +32,8 @@ func (w *world) kafkaClient(options ...kgo.Opt) *kgo.Client {
 }
 
 // restorable returns the catalog as a restore would find it now.
-func (w *world) restorable(ctx context.Context) *backup.Image {
-	return must(backup.Find(ctx, w.store, must(cluster.ReadClaim(ctx, w.store)).ID)).Root
+func (w *world) restorable(ctx context.Context) *cataloglog.LogObject {
+	return must(cataloglog.Find(ctx, w.store, must(cluster.ReadNewestMark(ctx, w.store)).ID)).Root
 }
 
 func (w *world) restorableTopic(ctx context.Context, name string) bool {
@@ -126,7 +126,7 @@ func TestAConfirmedResetIsInTheBucket(t *testing.T) {
 	})
 }
 
-// No image is stored meanwhile, so the commits cannot have waited for the one node that writes those.
+// No log object is stored meanwhile, so the commits cannot have waited for the one node that writes those.
 func TestAConsumersConfirmedStepForwardIsInTheBucket(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		w.create(topic.Spec{Name: "t", Partitions: 1})
@@ -136,7 +136,7 @@ func TestAConsumersConfirmedStepForwardIsInTheBucket(t *testing.T) {
 			must(0, consumer.ProduceSync(t.Context(), &kgo.Record{Topic: "t"}).FirstErr())
 		}
 		w.commitAndLook(t.Context(), consumer, 7)
-		w.delayImages(time.Hour)
+		w.delayLogObjects(time.Hour)
 		w.commitAndLook(t.Context(), consumer, 8)
 		w.commitAndLook(t.Context(), consumer, 9)
 
@@ -347,7 +347,7 @@ func spread(times []time.Duration) string {
 	return strings.Join(parts, ", ")
 }
 
-// spoilASubject stores a value that no image can have, so a restore goes back to before it.
+// spoilASubject stores a value that no log object can have, so a restore goes back to before it.
 func (w *world) spoilASubject(ctx context.Context) (remove func()) {
 	const key = "schemas/subject/spoilt"
 	write := func(op catalog.Op) { must(w.catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{op}})) }

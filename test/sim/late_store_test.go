@@ -11,7 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// An acknowledgement waits for the transcript, which takes several requests to the store in a row.
+// An acknowledgement waits for the catalog log, which takes several requests to the store in a row.
 func TestEventsAreAcknowledgedWhileEveryRequestToTheStoreIsLate(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		w.create(topic.Spec{Name: "t", Partitions: 1})
@@ -29,7 +29,7 @@ func TestEventsAreAcknowledgedWhileEveryRequestToTheStoreIsLate(t *testing.T) {
 
 // A producer with its requests all in flight holds new events back, so what an acknowledgement waits
 // for delays consumers too. Here a slower store stands for a machine whose cores are full.
-func TestEventsReachConsumersWithinASecondThoughTheTranscriptIsSlow(t *testing.T) {
+func TestEventsReachConsumersWithinASecondThoughTheCatalogLogIsSlow(t *testing.T) {
 	slow := func(p *process) {
 		p.store.SetFaults(objstore.Faults{MinDelay: 250 * time.Millisecond, MaxDelay: 300 * time.Millisecond})
 	}

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/cli/erase"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -93,4 +95,94 @@ func TestARestoreTakesNoHoleOfAnExtractForACompactions(t *testing.T) {
 		c.repairAfterLosing(c.objects()...)
 		c.expect("0:a=1 1:b=1 2:a 3:c=1 4:c=2")
 	})
+}
+
+// writeTo is write for a chosen partition.
+func (c *clerk) writeTo(partition int32, events string) {
+	client := c.newClient(kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	defer client.Close()
+	for event := range strings.FieldsSeq(events) {
+		key, value, hasValue := strings.Cut(event, "=")
+		record := &kgo.Record{Topic: ledgerTopic, Partition: partition, Key: []byte(key)}
+		if hasValue {
+			record.Value = []byte(value)
+		}
+		must(0, client.ProduceSync(c.t.Context(), record).FirstErr())
+	}
+	time.Sleep(20 * time.Second)
+}
+
+func TestAKeyThatWasDeletedInAnotherPartitionStaysAwayThroughRestores(t *testing.T) {
+	for name, way := range map[string]struct {
+		settings topic.Config
+		remove   func(*clerk, *kadm.Client)
+	}{
+		"compaction": {
+			topic.Config{topic.TableLatest: "true", "delete.retention.ms": "1000"},
+			func(*clerk, *kadm.Client) {},
+		},
+		"DeleteRecords": {withLatest, func(c *clerk, admin *kadm.Client) {
+			var starts kadm.Offsets
+			starts.AddOffset(ledgerTopic, 1, 1, -1)
+			must(0, must(admin.DeleteRecords(c.t.Context(), starts)).Error())
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withClerk(t, 24*time.Hour, way.settings, func(c *clerk) {
+				admin := kadm.NewClient(c.newClient())
+				must(0, must(admin.UpdatePartitions(c.t.Context(), 2, ledgerTopic)).Error())
+				c.writeTo(0, "deleted=1 moved=1 stays=1")
+				beforeTheMove := c.backUp()
+				c.writeTo(1, "deleted moved=2")
+				beforeItLeft := c.backUp()
+				way.remove(c, admin)
+				admin.Close()
+				c.skip(2 * time.Hour)
+				time.Sleep(10 * time.Minute)
+				var rows int64
+				for _, file := range c.files() {
+					rows += file.Rows()
+				}
+				if rows != 4 {
+					t.Fatalf("the table has %d rows, so the tombstone has not left", rows)
+				}
+				c.expectLatest("moved=2 stays=1")
+
+				for _, image := range []*cataloglog.LogObject{c.backUp(), beforeItLeft, beforeTheMove} {
+					c.restoreFrom(image)
+					c.restartAll(c.compactors())
+					time.Sleep(5 * time.Minute)
+					c.expectLatest("moved=2 stays=1")
+				}
+			})
+		})
+	}
+}
+
+// The restored table names files that have expired and been swept, which no rebuild can read.
+func TestLatestLetsFilesExpireAgainAfterARestoreFromAnOldBackup(t *testing.T) {
+	for name, later := range map[string]string{"keys that stay": "c=1", "a key that moves": "a=2"} {
+		t.Run(name, func(t *testing.T) {
+			settings := topic.Config{topic.CleanupPolicy: "delete", topic.TableLatest: "true", topic.RetentionMs: "3600000"}
+			withClerk(t, time.Minute, settings, func(c *clerk) {
+				admin := kadm.NewClient(c.newClient())
+				must(0, must(admin.UpdatePartitions(c.t.Context(), 2, ledgerTopic)).Error())
+				admin.Close()
+				c.writeTo(0, "a=1 b=1")
+				c.writeTo(1, later)
+				old, objects := c.backUp(), c.objects()
+				c.skip(2 * time.Hour)
+				time.Sleep(10 * time.Minute)
+				if kept := c.store.Objects(objects[0]); len(kept) > 0 {
+					t.Fatalf("%v is not swept", kept)
+				}
+
+				c.restoreFrom(old)
+				c.restartAll(c.compactors())
+				c.writeTo(0, "d=1")
+				time.Sleep(5 * time.Minute)
+				c.expectLatest("d=1")
+			})
+		})
+	}
 }

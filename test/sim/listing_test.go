@@ -29,8 +29,8 @@ func (w *world) listPersistently(t *testing.T, host string, greeting *kmsg.ApiVe
 	}
 }
 
-// senior returns the broker that lists all groups.
-func (w *world) senior(t *testing.T) *node {
+// oldestBroker returns the broker that lists all groups.
+func (w *world) oldestBroker(t *testing.T) *node {
 	return w.brokers()[slices.IndexFunc(w.brokers(), func(n *node) bool { return w.countGroups(t, n.name) > 0 })]
 }
 
@@ -43,7 +43,7 @@ func TestNoGroupIsListedTwiceJustAfterAHandover(t *testing.T) {
 	}
 	script(t, calm, func(t *testing.T, w *world) {
 		w.makeGroups(t)
-		w.drainByHand(t, w.senior(t).name)
+		w.drainByHand(t, w.oldestBroker(t).name)
 		time.Sleep(2 * time.Second)
 		for _, wantFailures := range []int{1, 0} {
 			for client, greeting := range greetings {
@@ -64,25 +64,25 @@ func TestNoGroupIsListedTwiceJustAfterAHandover(t *testing.T) {
 	})
 }
 
-// The client has heard "none" from the others, and asks the senior until its next process answers.
+// The client has heard "none" from the others, and asks the oldest until its next process answers.
 func TestAListingIsCompleteThoughItsBrokerDiesInTheMiddleAndRestarts(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		w.makeGroups(t)
-		senior := w.senior(t)
+		oldest := w.oldestBroker(t)
 		listed := 0
 		for _, n := range w.brokers() {
-			if n != senior {
+			if n != oldest {
 				listed += w.countGroups(t, n.name)
 			}
 		}
-		dead := senior.process()
+		dead := oldest.process()
 		dead.kill()
 		time.Sleep(5 * time.Second)
-		w.revive(senior, dead)
+		w.revive(oldest, dead)
 		time.Sleep(time.Second)
 
 		var verdict error
-		if more, err := w.listPersistently(t, senior.name, nil); err == nil && listed+more != listedGroups {
+		if more, err := w.listPersistently(t, oldest.name, nil); err == nil && listed+more != listedGroups {
 			verdict = fmt.Errorf("the brokers list %d groups of %d, with no error", listed+more, listedGroups)
 		}
 		knownbug.Shows(t, verdict)
@@ -93,7 +93,7 @@ func TestAListingIsCompleteThoughItsBrokerDiesInTheMiddleAndRestarts(t *testing.
 func TestABrokerDescribesEveryGroupThatItLists(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		w.makeGroups(t)
-		host := w.senior(t).name
+		host := w.oldestBroker(t).name
 		describe := &kmsg.DescribeGroupsRequest{Version: 2}
 		for _, g := range ask[*kmsg.ListGroupsResponse](t, w, host, &kmsg.ListGroupsRequest{Version: 2}).Groups {
 			describe.Groups = append(describe.Groups, g.Group)

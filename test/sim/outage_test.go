@@ -98,15 +98,15 @@ func (s standardStore) List(ctx context.Context, prefix string) iter.Seq2[objsto
 
 // restartCatalog has it be away for a while, and come back as another incarnation.
 func (w *world) restartCatalog(away time.Duration) {
-	var mends []func()
+	var heals []func()
 	for _, n := range w.nodes {
 		if p := n.process(); p != nil {
-			mends = append(mends, p.cutCatalog())
+			heals = append(heals, p.cutCatalog())
 		}
 	}
 	time.Sleep(away)
 	must(w.catalog.Commit(context.Background(), catalog.Txn{Then: []catalog.Op{catalog.Put(cluster.IncarnationKey, []byte(cryptorand.Text()))}}))
-	all(mends...)()
+	all(heals...)()
 }
 
 // countEras counts those that begin until ctx ends.

@@ -137,7 +137,7 @@ func (p *process) arm(t *trap) (disarm func() bool) {
 	}
 }
 
-func (p *process) cutCatalog() (mend func()) {
+func (p *process) cutCatalog() (heal func()) {
 	count := func(by int) {
 		p.mu.Lock()
 		defer p.mu.Unlock()

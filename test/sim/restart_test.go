@@ -120,18 +120,18 @@ func TestNoGroupIsLeftOutOfAListingThatSpansAHandover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			script(t, calm, func(t *testing.T, w *world) {
 				w.makeGroups(t)
-				var senior *node
+				var oldest *node
 				var others []string
 				for _, n := range w.brokers() {
 					if w.countGroups(t, n.name) > 0 {
-						senior = n
+						oldest = n
 					} else {
 						others = append(others, n.name)
 					}
 				}
-				leave(t, w, senior)
+				leave(t, w, oldest)
 				// It cannot know whether the client has them from its successor too, so it refuses for good.
-				if listed, err := w.listPersistently(t, senior.name, nil); listed != 0 || !errors.Is(err, kerr.UnknownServerError) {
+				if listed, err := w.listPersistently(t, oldest.name, nil); listed != 0 || !errors.Is(err, kerr.UnknownServerError) {
 					t.Errorf("the broker that leaves lists %d groups of %d, with the error %v", listed, listedGroups, err)
 				}
 				if listed := w.countGroups(t, others...); listed != listedGroups {

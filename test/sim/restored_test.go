@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -46,13 +46,13 @@ func (l *ledger) snapshot() int64 {
 	return table.Metadata.Current
 }
 
-// delayImages has each PUT of the transcript take some time.
-func (w *world) delayImages(by time.Duration) {
+// delayLogObjects has each PUT of the catalog log take some time.
+func (w *world) delayLogObjects(by time.Duration) {
 	for _, n := range w.nodes {
 		p := n.process()
 		p.store.SetHook(func(ctx context.Context, c objstore.Call, do func() error) error {
-			isImage := c.Op == objstore.OpPut && strings.HasPrefix(c.Name, backup.Folder)
-			if isImage && !sleep(ctx, by) || p.dead.Load() {
+			isLogObject := c.Op == objstore.OpPut && strings.HasPrefix(c.Name, cataloglog.Folder)
+			if isLogObject && !sleep(ctx, by) || p.dead.Load() {
 				return errDead
 			}
 			return do()
@@ -61,11 +61,11 @@ func (w *world) delayImages(by time.Duration) {
 }
 
 // showAndLoseACommit loads the table as soon as it has had a commit, loses the catalog, and loads it again.
-func (l *ledger) showAndLoseACommit(imagesTake time.Duration) error {
+func (l *ledger) showAndLoseACommit(logObjectsTake time.Duration) error {
 	l.write("a=1")
 	time.Sleep(30 * time.Second)
 	first, before := l.snapshot(), l.root().Commits
-	l.delayImages(imagesTake)
+	l.delayLogObjects(logObjectsTake)
 	l.write("b=1")
 	for l.root().Commits == before {
 		time.Sleep(time.Millisecond)
@@ -92,7 +92,7 @@ func TestARestoreTakesBackNoSnapshotThatWasShown(t *testing.T) {
 	})
 }
 
-// A compactor has the turn to copy entries, and no event gets a claim until an image of those has the era.
+// A compactor has the turn to copy entries, and no event gets a claim until a log object of those has the era.
 func TestProducersDoNotWaitForACompactorThatDiedAsTheClusterStarted(t *testing.T) {
 	for name, stop := range map[string]func(*world){"stopped": (*world).end, "restored": (*world).loseAndRestoreCatalog} {
 		t.Run(name, func(t *testing.T) {

@@ -300,16 +300,16 @@ func TestARewindThatBeginsInAnOutageOfTheStoreFailsBeforeItsFirstSeek(t *testing
 
 // restoredOffsets returns where "g" would start in each partition of "t", if the catalog were lost now. The log start is 0.
 func (w *world) restoredOffsets(t *testing.T) map[int32]int64 {
-	ctx, image := t.Context(), w.restorable(t.Context())
+	ctx, logObject := t.Context(), w.restorable(t.Context())
 	copied, restored := catalog.NewMemory(), catalog.NewMemory()
-	for _, item := range image.In(groupstore.Keys) {
+	for _, item := range logObject.In(groupstore.Keys) {
 		must(copied.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
 	}
 	endless := func(groupstore.Partition) (int64, bool) { return math.MaxInt64, true }
-	era := cluster.DecodeEra(image.Cluster.Epoch, image.In(cluster.Keys))
-	noted, _, err := groupstore.ReadNotes(ctx, w.store, era, image.In(groupstore.HeadKeys))
+	era := cluster.DecodeEra(logObject.Cluster.Epoch, logObject.In(cluster.Keys))
+	noted, _, err := groupstore.ReadOffsetRecords(ctx, w.store, era, logObject.In(groupstore.HeadKeys))
 	must(0, err)
-	must(groupstore.Carry(ctx, copied, restored, must(topic.NewSet(image.In(topic.Keys))), "g", noted.Groups["g"], 0, endless))
+	must(groupstore.Carry(ctx, copied, restored, must(topic.NewSet(logObject.In(topic.Keys))), "g", noted.Groups["g"], 0, endless))
 
 	offsets := map[int32]int64{}
 	for p, offset := range must(groupstore.Read(ctx, restored, "g")).Offsets.All() {

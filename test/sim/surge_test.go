@@ -118,7 +118,7 @@ func TestASurgeRecruitsSparesAndNoProducerNotices(t *testing.T) {
 	}
 }
 
-// surge holds acknowledgements to what routing adds, so its topic does not wait for the transcript.
+// surge holds acknowledgements to what routing adds, so its topic does not wait for the catalog log.
 func surge(t *testing.T, options []kgo.Opt) {
 	// An event of a few bytes counts as half of one.
 	w := newWorld(&scenario{Brokers: 6, Grace: time.Minute, WriterEvents: 110})
@@ -164,9 +164,9 @@ func surge(t *testing.T, options []kgo.Opt) {
 	}
 }
 
-// Consumers do not wait for the transcript, but an event may wait in its producer for the
+// Consumers do not wait for the catalog log, but an event may wait in its producer for the
 // acknowledgement of the one before. Without idempotence franz-go has one request in flight.
-func TestWaitingForTheTranscriptLeavesEventsWithinASecondOfTheirConsumers(t *testing.T) {
+func TestWaitingForTheCatalogLogLeavesEventsWithinASecondOfTheirConsumers(t *testing.T) {
 	tier.Slow(t)
 	for name, options := range map[string][]kgo.Opt{"idempotent": nil, "not idempotent": {kgo.DisableIdempotentWrite()}} {
 		t.Run(name, func(t *testing.T) {

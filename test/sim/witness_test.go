@@ -11,7 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -99,7 +99,7 @@ func TestALivingBrokerKeepsTheOffsetsOfALostNewestSegmentFromBeingGivenOutAgain(
 func loseTheNewestSegment(t *testing.T, stopsFirst bool) {
 	withLivingBroker(t, func(l *ledger, broker *process) {
 		broker.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-			if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, backup.Folder) {
+			if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cataloglog.Folder) {
 				return objstore.ErrInjected
 			}
 			return do()
@@ -119,15 +119,15 @@ func loseTheNewestSegment(t *testing.T, stopsFirst bool) {
 	})
 }
 
-func TestALivingBrokerTellsARestoreOfTheImagesThatAreLost(t *testing.T) {
+func TestALivingBrokerTellsARestoreOfTheLogObjectsThatAreLost(t *testing.T) {
 	withLivingBroker(t, func(l *ledger, broker *process) {
-		earlier := l.store.Objects(backup.Folder)
+		earlier := l.store.Objects(cataloglog.Folder)
 		l.alter(topic.RetentionMs, "-1")
 		broker.loseCatalog()
-		time.Sleep(10 * time.Second) // for the images that are on their way
-		for _, image := range l.store.Objects(backup.Folder) {
-			if !slices.Contains(earlier, image) {
-				must(0, l.store.Memory.Delete(l.t.Context(), image.Name))
+		time.Sleep(10 * time.Second) // for the log objects that are on their way
+		for _, logObject := range l.store.Objects(cataloglog.Folder) {
+			if !slices.Contains(earlier, logObject) {
+				must(0, l.store.Memory.Delete(l.t.Context(), logObject.Name))
 			}
 		}
 

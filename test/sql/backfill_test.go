@@ -80,14 +80,14 @@ func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 
 	c.Kill("compactor-0")
 	register(`"total":{"type":"integer"},"tip":{"type":"integer"},"note":{"type":"string"}`)
-	wantAway := func(name string) {
+	wantUnavailable := func(name string) {
 		t.Helper()
 		_, _, err := s.try("SELECT count(" + name + ") FROM drift")
 		if want := "in drift, no column has all values of " + name + ": older rows are being backfilled"; err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("a query of %s gives %v", name, err)
 		}
 	}
-	wantAway("note")
+	wantUnavailable("note")
 	// The count errs upwards: the row with an error has both a value and an extra.
 	want := "in drift, column note_incomplete is incomplete until the backfill of 3 older rows is done"
 	if got := s.backfillWarnings("SELECT count(note_incomplete), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {

@@ -28,8 +28,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func patiently(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+func withTimeout(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -45,7 +45,7 @@ type producer struct {
 
 func newProducer(t *testing.T, c *harness.Cluster, topic string) *producer {
 	p := &producer{t: t, c: c, topic: topic, client: c.Client(kgo.MaxVersions(kversion.V3_0_0()))}
-	reply := must(kmsg.NewPtrInitProducerIDRequest().RequestWith(patiently(t), p.client))
+	reply := must(kmsg.NewPtrInitProducerIDRequest().RequestWith(withTimeout(t), p.client))
 	p.id = must(reply.ProducerID, kerr.ErrorForCode(reply.ErrorCode))
 	return p
 }
@@ -81,7 +81,7 @@ func (p *producer) sendBatchWhile(retriable func(error) bool, broker int, batch 
 	for partition := range partitions {
 		topic.Partitions = append(topic.Partitions, kmsg.ProduceRequestTopicPartition{Partition: partition, Records: wire})
 	}
-	ctx := patiently(p.t)
+	ctx := withTimeout(p.t)
 retry:
 	for ctx.Err() == nil {
 		reply, err := p.client.SeedBrokers()[broker].Request(ctx, &kmsg.ProduceRequest{Topics: []kmsg.ProduceRequestTopic{topic}})

@@ -160,7 +160,7 @@ func TestEveryAcknowledgedEventOutlivesEveryProcess(t *testing.T) {
 	awaitMore()
 	close(stop)
 	total := <-sent
-	must(0, client.Flush(patiently(t)))
+	must(0, client.Flush(withTimeout(t)))
 
 	stored := 0
 	for partition, values := range values(t, c, "orders") {

@@ -47,7 +47,7 @@ func TestTableFilesAloneGiveBackTheSameBytes(t *testing.T) {
 	client := c.Client()
 	for _, r := range odd {
 		r.Topic = "odd"
-		must(0, client.ProduceSync(patiently(t), r).FirstErr())
+		must(0, client.ProduceSync(withTimeout(t), r).FirstErr())
 	}
 	feed := c.Feed("orders", 45)
 	for range 10 {
@@ -76,7 +76,7 @@ func TestTableFilesAloneGiveBackTheSameBytes(t *testing.T) {
 
 	admin := kadm.NewClient(c.Client())
 	for ms, want := range map[int64]int64{0: 0, 1001: 2, 3000: 2, 3001: 4, math.MaxInt64: 6} { // the end stands for "none"
-		if got, _ := must(admin.ListOffsetsAfterMilli(patiently(t), ms, "odd")).Lookup("odd", 0); got.Offset != want || got.Err != nil {
+		if got, _ := must(admin.ListOffsetsAfterMilli(withTimeout(t), ms, "odd")).Lookup("odd", 0); got.Offset != want || got.Err != nil {
 			t.Errorf("the first event from %d ms is at %d (%v), want %d", ms, got.Offset, got.Err, want)
 		}
 	}
@@ -121,7 +121,7 @@ func TestADamagedTableFileIsALoudErrorAndNeverAGap(t *testing.T) {
 	c.Kill("compactor-0")
 	must(0, feed.Send(10))
 
-	ctx, store := patiently(t), c.Store()
+	ctx, store := withTimeout(t), c.Store()
 	file := must(c.Tables().Read(ctx, "tables.orders")).Files[0].Object
 	good := must(store.Get(ctx, file, objstore.Whole))
 	bad := append([]byte(nil), good...)

@@ -80,13 +80,13 @@ func TestRetriesOfOddEventsKeepTheirOffsetsFromLogToTable(t *testing.T) {
 
 	var cut kadm.Offsets
 	cut.AddOffset("odd", 0, int64(batches[7].FirstSequence)+1, -1)
-	harness.Must(t, must(kadm.NewClient(c.Client()).DeleteRecords(patiently(t), cut)).Error())
+	harness.Must(t, must(kadm.NewClient(c.Client()).DeleteRecords(withTimeout(t), cut)).Error())
 	send("once deleted", batches[3:], 0, 1)
 	p.expect(0, end, int64(end))
 }
 
 // One of the two brokers hands its batches on to the other.
-func TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker(t *testing.T) {
+func TestDuplicatesAndNewTimestampsGetTheSameAnswersThroughEitherBroker(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 2})
 	c.CreateTopic("pings", 1)
@@ -103,7 +103,7 @@ func TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker(t *testing.T)
 	}
 	for broker := range 2 {
 		if got, err := p.sendBatch(broker, ping(1, 1, franzGo), 1); err != nil || got[0] != 1 {
-			t.Errorf("an old retry behind a twin got %v and %v through broker %d", got, err, broker)
+			t.Errorf("an old retry behind a duplicate got %v and %v through broker %d", got, err, broker)
 		}
 		if got, err := p.sendBatch(broker, ping(6, 2, kafkaJS), 1); err != nil || got[0] != 6 {
 			t.Errorf("a retry that was stamped anew got %v and %v through broker %d", got, err, broker)

@@ -30,8 +30,8 @@ func TestEveryProducerLeavesASilentBroker(t *testing.T) {
 		clients = append(clients, c.Client())
 	}
 	// sendAll has each producer send one event, and returns how many still wait after some time.
-	sendAll := func(patience time.Duration) (waiting int) {
-		results, timeout := make(chan error, producers), time.After(patience)
+	sendAll := func(overdue time.Duration) (waiting int) {
+		results, timeout := make(chan error, producers), time.After(overdue)
 		for _, client := range clients {
 			client.Produce(t.Context(), &kgo.Record{Topic: "events"}, func(_ *kgo.Record, err error) { results <- err })
 		}
@@ -45,7 +45,7 @@ func TestEveryProducerLeavesASilentBroker(t *testing.T) {
 		}
 		return 0
 	}
-	if waiting := sendAll(harness.Patience); waiting > 0 {
+	if waiting := sendAll(harness.Timeout); waiting > 0 {
 		t.Fatalf("%d producers got no answer from a healthy cluster", waiting)
 	}
 
@@ -55,8 +55,8 @@ func TestEveryProducerLeavesASilentBroker(t *testing.T) {
 	silent := fmt.Sprint("broker-", leader)
 	c.Pause(silent)
 	defer c.Resume(silent)
-	if waiting := sendAll(harness.Patience); waiting > 0 {
-		t.Errorf("%d of %d producers still wait after %v", waiting, producers, harness.Patience)
+	if waiting := sendAll(harness.Timeout); waiting > 0 {
+		t.Errorf("%d of %d producers still wait after %v", waiting, producers, harness.Timeout)
 	}
 }
 
@@ -94,7 +94,7 @@ func TestEveryWarnedConsumerLeavesASilentBrokerBeforeItsTimeout(t *testing.T) {
 	}
 	// readAll returns when each consumer had read some more events.
 	readAll := func(count int) []time.Time {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Patience)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Timeout)
 		defer cancel()
 		times := make([]time.Time, consumers)
 		var reading sync.WaitGroup

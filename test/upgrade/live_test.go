@@ -19,7 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/cli/wire"
 	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/node/admin"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/harness"
@@ -127,7 +127,7 @@ func consumeInAGroup(t *testing.T, c *harness.Cluster, topic string) *atomic.Int
 func wantTurnedAway(t *testing.T, address string) {
 	t.Helper()
 	conn := must(net.Dial("tcp", address))
-	harness.Must(t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
+	harness.Must(t, conn.SetReadDeadline(time.Now().Add(harness.Timeout)))
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("a connection to a broker that waits ended with %v", err)
 	}
@@ -196,7 +196,7 @@ func TestAnEarlierReleasesNodesNeitherCommitNorAcknowledgeAfterTheUpgrade(t *tes
 			if confirmed.Load() > 0 {
 				t.Error("a broker of the earlier release has confirmed a request")
 			}
-			for _, items := range must(cat.Read(t.Context(), catalog.Latest, backup.RecordedKeys()...)).Ranges {
+			for _, items := range must(cat.Read(t.Context(), catalog.Latest, cataloglog.RecordedKeys()...)).Ranges {
 				for _, item := range items {
 					if item.Revision > upgraded {
 						t.Errorf("%s was written after the upgrade", item.Key)

@@ -43,7 +43,7 @@ func TestACatalogThatIsLostInTheMiddleOfAnUpgradeIsRestoredWhole(t *testing.T) {
 
 // An operator who regrets an upgrade may well try this. The old catalog knows nothing of the events that came
 // since, so its brokers would give their offsets out again, and its compactors would delete them.
-func TestAnEarlierReleaseDoesNotServeFromDisksThatArePutBackAfterAnUpgrade(t *testing.T) {
+func TestAnEarlierReleaseDoesNotServeFromDisksThatAreRolledBackAfterAnUpgrade(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	for _, release := range runnable {

@@ -42,7 +42,7 @@ var everyKind = strings.Fields(`
 
 	^s3:log/ ^s3:checkpoints/.*CP ^s3:checkpoints/.*SP ^s3:checkpoints/.*CI
 	/data/.*\.parquet /metadata/.*\.metadata\.json -list\.avro -m0\.avro /live/.*\.parquet
-	\.head \.page \.starts ^s3:sweep/ ^s3:cluster/ \.backup \.(root|transcript) ^s3:restores/ ^s3:repairs/
+	\.head \.page \.starts ^s3:sweep/ ^s3:cluster/ \.backup \.(root|catalog log) ^s3:restores/ ^s3:repairs/
 	/holes/ ^s3:offsets/
 `)
 
@@ -259,7 +259,7 @@ func (s *scene) commitOffsets() {
 	}
 }
 
-// leaveANote moves a group forward, so that the newest images lack its offset.
+// leaveANote moves a group forward, so that the newest log objects lack its offset.
 func (s *scene) leaveANote() {
 	for range 2 {
 		s.Groups["noted"]++

@@ -157,7 +157,7 @@ func (s *scene) send(records ...*kgo.Record) {
 func (s *scene) sendBatch(batch []byte) (offset int64, _ error) {
 	request := kmsg.NewPtrProduceRequest()
 	request.Acks = -1
-	request.TimeoutMillis = int32(harness.Patience.Milliseconds())
+	request.TimeoutMillis = int32(harness.Timeout.Milliseconds())
 	request.Topics = []kmsg.ProduceRequestTopic{{Topic: "retried", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}}}}
 	// Later versions name a topic by its id.
 	versions := kversion.V3_8_0()

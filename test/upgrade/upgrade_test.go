@@ -20,7 +20,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/internal/node/migrate"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -53,7 +53,7 @@ func TestAnEarlierReleasesFolderIsMigratedServedFoldedMergedAndRestored(t *testi
 	}
 }
 
-// Level 1 had unfolded events only in the catalog and in backups. No node runs here that could store an image.
+// Level 1 had unfolded events only in the catalog and in backups. No node runs here that could store a log object.
 func TestOnceAnUpgradeHasReturnedAnAcknowledgedEventOutlivesTheCatalog(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
@@ -61,7 +61,7 @@ func TestOnceAnUpgradeHasReturnedAnAcknowledgedEventOutlivesTheCatalog(t *testin
 		return unpack(archiveOf("0abc5be"), dir)
 	}})
 	store := c.Store()
-	for object, err := range store.List(t.Context(), backup.Folder) {
+	for object, err := range store.List(t.Context(), cataloglog.Folder) {
 		harness.Must(t, err, store.Delete(t.Context(), object.Name))
 	}
 	c.Run("upgrade")

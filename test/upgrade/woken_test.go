@@ -79,7 +79,7 @@ func askForTheEnd(t *testing.T, address, topic string) net.Conn {
 
 // readTheEnd returns false if the broker refused, or hung up.
 func readTheEnd(t *testing.T, conn net.Conn) (end int64, ok bool) {
-	harness.Must(t, conn.SetDeadline(time.Now().Add(harness.Patience)))
+	harness.Must(t, conn.SetDeadline(time.Now().Add(harness.Timeout)))
 	var header struct{ Size, CorrelationID int32 }
 	err := binary.Read(conn, binary.BigEndian, &header)
 	if os.IsTimeout(err) {

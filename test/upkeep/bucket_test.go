@@ -13,7 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tarnhq/tarn/internal/cli/check"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
@@ -60,7 +60,7 @@ func byKind(objects []objstore.Object) string {
 	for _, object := range objects {
 		folder, _, _ := strings.Cut(object.Name, "/")
 		kind := folder + "/*"
-		if strings.HasPrefix(object.Name, snapshot.Root) || strings.HasPrefix(object.Name, backup.Folder) {
+		if strings.HasPrefix(object.Name, snapshot.Root) || strings.HasPrefix(object.Name, cataloglog.Folder) {
 			kind += path.Ext(object.Name)
 		}
 		counts[kind]++

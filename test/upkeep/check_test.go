@@ -33,7 +33,7 @@ func TestCheckNamesWhatWasDamagedAndFails(t *testing.T) {
 	if report.Rows != 3000 || report.TailEvents != 500 || report.EventsServed != 3500 {
 		t.Errorf("want 3000 rows, 500 more events, and all compared:\n%s", report.Summary())
 	}
-	// A slow PUT whose hedge won may land seconds later, and mend the damage. So an
+	// A slow PUT whose hedge won may land seconds later, and undo the damage. So an
 	// audit that names nothing is excused if the object is then whole again, and only then.
 	expectNamed := func(object, how string, damage func(whole []byte) error) {
 		t.Helper()
@@ -50,7 +50,7 @@ func TestCheckNamesWhatWasDamagedAndFails(t *testing.T) {
 				t.Errorf("want a failure that says %q of %s, got %v", how, object, err)
 				return
 			}
-			t.Logf("a late PUT mended %s", object)
+			t.Logf("a late PUT undid the damage to %s", object)
 		}
 		t.Errorf("%s does not stay damaged", object)
 	}

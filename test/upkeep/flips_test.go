@@ -49,7 +49,7 @@ func payWithBugs(t *testing.T, bugs ...string) {
 				Value: fmt.Appendf(nil, `{"amount":"800.00","n":%d}`, 1<<i),
 			})
 		}
-		harness.Must(t, client.ProduceSync(patiently(t), records...).FirstErr())
+		harness.Must(t, client.ProduceSync(withTimeout(t), records...).FirstErr())
 		for _, r := range records {
 			sent.Add(r)
 		}

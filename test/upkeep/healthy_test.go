@@ -91,7 +91,7 @@ func TestCheckPassesAHealthyClusterWhateverItsTopicsSettings(t *testing.T) {
 
 	admin := kadm.NewClient(c.Client())
 	harness.Eventually(t, func() error {
-		starts, listErr := admin.ListStartOffsets(patiently(t), "bounded")
+		starts, listErr := admin.ListStartOffsets(withTimeout(t), "bounded")
 		_, err := c.Check()
 		harness.Must(t, err)
 		if start, _ := starts.Lookup("bounded", 0); start.Offset <= 0 {
@@ -103,7 +103,7 @@ func TestCheckPassesAHealthyClusterWhateverItsTopicsSettings(t *testing.T) {
 	// A check must not pass by leaving out what it cannot compare.
 	stop()
 	for _, name := range []string{"expiring", "bounded", "archived", "both-policies"} {
-		_, err := admin.DeleteTopic(patiently(t), name)
+		_, err := admin.DeleteTopic(withTimeout(t), name)
 		harness.Must(t, err)
 	}
 	c.Kill("compactor-0")

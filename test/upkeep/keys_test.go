@@ -22,12 +22,12 @@ import (
 )
 
 // spoilKeys flips a bit in each value under the prefixes, on all members alike,
-// and restarts the nodes so that none remembers it. mend undoes that.
-func spoilKeys(t *testing.T, c *harness.Cluster, prefixes ...string) (mend func()) {
+// and restarts the nodes so that none remembers it. undo reverts that.
+func spoilKeys(t *testing.T, c *harness.Cluster, prefixes ...string) (undo func()) {
 	cat := dialCatalog(t, c)
 	nodes := []string{"broker-0", "compactor-0"}
 	write := func(ops []catalog.Op) {
-		_, err := cat.Commit(patiently(t), catalog.Txn{Then: ops})
+		_, err := cat.Commit(withTimeout(t), catalog.Txn{Then: ops})
 		harness.Must(t, err)
 		c.Restart(nodes...)
 	}
@@ -68,7 +68,7 @@ func TestKeysThatCannotBeReadStopOnlyWhatTheyDescribe(t *testing.T) {
 	registry, err := sr.NewClient(sr.URLs(c.Info().Registry))
 	harness.Must(t, err)
 	register := func(subject, kind string) error {
-		_, err := registry.CreateSchema(patiently(t), subject, sr.Schema{Schema: `"` + kind + `"`})
+		_, err := registry.CreateSchema(withTimeout(t), subject, sr.Schema{Schema: `"` + kind + `"`})
 		return err
 	}
 	harness.Must(t, register("sound", "int"), register("spoilt", "long"))
@@ -77,7 +77,7 @@ func TestKeysThatCannotBeReadStopOnlyWhatTheyDescribe(t *testing.T) {
 		for _, topic := range topics {
 			offsets.AddOffset(topic, 0, 7, -1)
 		}
-		harness.Must(t, admin.CommitAllOffsets(patiently(t), group, offsets))
+		harness.Must(t, admin.CommitAllOffsets(withTimeout(t), group, offsets))
 	}
 	commit("sound", "bystander", "victim-alone")
 	commit("spoilt", "bystander")
@@ -89,7 +89,7 @@ func TestKeysThatCannotBeReadStopOnlyWhatTheyDescribe(t *testing.T) {
 	for _, feed := range victims {
 		harness.Must(t, feed.Send(100))
 	}
-	details, err := admin.ListTopics(patiently(t))
+	details, err := admin.ListTopics(withTimeout(t))
 	harness.Must(t, err)
 	id := details["victim-shared"].ID
 	shared := fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
@@ -107,18 +107,18 @@ func TestKeysThatCannotBeReadStopOnlyWhatTheyDescribe(t *testing.T) {
 		expectStream(t, c, bystander, "bystander")
 	}
 
-	mend := spoilKeys(t, c, "topics/name/victim", "schemas/subject/spoilt", "groups/head/spoilt")
+	undo := spoilKeys(t, c, "topics/name/victim", "schemas/subject/spoilt", "groups/head/spoilt")
 	carryOn()
 	if n := c.Sum(up.Broker, "tarn_catalog_unreadable_keys"); n < 2 {
 		t.Errorf("%v keys are reported", n)
 	}
 	ask := kmsg.NewPtrMetadataRequest()
 	ask.Topics = []kmsg.MetadataRequestTopic{{Topic: new("victim-alone")}}
-	answer, err := ask.RequestWith(patiently(t), c.Client(kgo.RequestRetries(0)))
+	answer, err := ask.RequestWith(withTimeout(t), c.Client(kgo.RequestRetries(0)))
 	if harness.Must(t, err); answer.Topics[0].ErrorCode != kerr.LeaderNotAvailable.Code {
 		t.Errorf("asked for the topic: %v", kerr.ErrorForCode(answer.Topics[0].ErrorCode))
 	}
-	if _, err := admin.CreateTopic(patiently(t), 1, -1, nil, "victim-alone"); err == nil {
+	if _, err := admin.CreateTopic(withTimeout(t), 1, -1, nil, "victim-alone"); err == nil {
 		t.Error("the topic was overwritten")
 	}
 	c.CreateTopic("newcomer", 20)
@@ -127,14 +127,14 @@ func TestKeysThatCannotBeReadStopOnlyWhatTheyDescribe(t *testing.T) {
 		t.Error("the subject was overwritten")
 	}
 	var refusal *sr.ResponseError
-	if _, err := registry.SchemaByVersion(patiently(t), "spoilt", 1); !errors.As(err, &refusal) || refusal.StatusCode < http.StatusInternalServerError {
+	if _, err := registry.SchemaByVersion(withTimeout(t), "spoilt", 1); !errors.As(err, &refusal) || refusal.StatusCode < http.StatusInternalServerError {
 		t.Errorf("asked for the subject: %v", err)
 	}
 	// So many commits make the group write all its offsets anew.
 	for range 200 {
 		commit("sound", "bystander")
 	}
-	groups, err := admin.ListGroups(patiently(t))
+	groups, err := admin.ListGroups(withTimeout(t))
 	if harness.Must(t, err); strings.Join(groups.Groups(), ",") != "sound" {
 		t.Errorf("the groups are %v", groups.Groups())
 	}
@@ -144,18 +144,18 @@ func TestKeysThatCannotBeReadStopOnlyWhatTheyDescribe(t *testing.T) {
 		}
 		return nil
 	})
-	mend()
+	undo()
 
-	mend = spoilKeys(t, c, "table/"+shared, "topics/free")
+	undo = spoilKeys(t, c, "table/"+shared, "topics/free")
 	carryOn()
-	mend()
+	undo()
 
 	for name, feed := range victims {
 		harness.Must(t, feed.Send(10))
 		awaitTable(t, c, feed, name)
 		expectStream(t, c, feed, name)
 	}
-	offsets, err := admin.FetchOffsets(patiently(t), "sound")
+	offsets, err := admin.FetchOffsets(withTimeout(t), "sound")
 	if harness.Must(t, err); offsets["victim-alone"][0].At != 7 {
 		t.Errorf("the group's offsets are %+v", offsets)
 	}

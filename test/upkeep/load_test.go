@@ -19,7 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/node/admin"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -56,9 +56,9 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 	harness.Must(t, err)
 
 	admin, cat := kadm.NewClient(c.Client()), dialCatalog(t, c)
-	topics, err := admin.ListTopics(patiently(t))
+	topics, err := admin.ListTopics(withTimeout(t))
 	harness.Must(t, err)
-	deleted, err := admin.DeleteTopics(patiently(t), topics.Names()...)
+	deleted, err := admin.DeleteTopics(withTimeout(t), topics.Names()...)
 	harness.Must(t, err)
 	for _, topic := range deleted {
 		// The client repeats a request that times out, and that may have taken effect.
@@ -67,7 +67,7 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 		}
 	}
 	harness.Eventually(t, func() error {
-		left, err := admin.ListTopics(patiently(t))
+		left, err := admin.ListTopics(withTimeout(t))
 		if len(left) > 0 {
 			return fmt.Errorf("%v are still there", left.Names())
 		}
@@ -106,7 +106,7 @@ func awaitNearlyEmpty(t *testing.T, c *harness.Cluster) {
 		var checkpoints, rest, backups int64
 		var others []objstore.Object
 		for _, object := range list(t, store, "") {
-			if strings.HasPrefix(object.Name, backup.Folder) {
+			if strings.HasPrefix(object.Name, cataloglog.Folder) {
 				backups += object.Size
 				continue
 			}
@@ -196,16 +196,16 @@ func harass(ctx context.Context, c *harness.Cluster, step int) error {
 		return errors.Join(c.Up.Hold(name), c.Up.Release(name), c.Up.WaitReady(context.WithoutCancel(ctx), name))
 	case 1:
 		info := c.Info()
-		twin := c.Command("compactor", "--name", name, "--admin", "127.0.0.1:0", "--grace", grace.String(),
+		duplicate := c.Command("compactor", "--name", name, "--admin", "127.0.0.1:0", "--grace", grace.String(),
 			"--catalog", strings.Join(info.Catalog, ","), "--s3-endpoint", info.S3.Endpoint, "--s3-bucket", info.S3.Bucket)
-		twin.Env = append(twin.Env, "TARN_S3_ACCESS_KEY="+info.S3.AccessKey, "TARN_S3_SECRET_KEY="+info.S3.SecretKey)
-		if err := twin.Start(); err != nil {
+		duplicate.Env = append(duplicate.Env, "TARN_S3_ACCESS_KEY="+info.S3.AccessKey, "TARN_S3_SECRET_KEY="+info.S3.SecretKey)
+		if err := duplicate.Start(); err != nil {
 			return err
 		}
 		wait(10 * time.Second)
-		_ = twin.Process.Kill()
-		if err := twin.Wait(); twin.ProcessState.Exited() {
-			return fmt.Errorf("the twin ended by itself: %v", err)
+		_ = duplicate.Process.Kill()
+		if err := duplicate.Wait(); duplicate.ProcessState.Exited() {
+			return fmt.Errorf("the duplicate ended by itself: %v", err)
 		}
 		return nil
 	default:

@@ -18,8 +18,8 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-func patiently(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+func withTimeout(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -50,7 +50,7 @@ func expectStream(t *testing.T, c *harness.Cluster, feed *harness.Feed, topic st
 // starts returns where a topic's partitions start, if that is not at zero.
 func starts(t *testing.T, admin *kadm.Client, topic string) harness.Ends {
 	t.Helper()
-	listed, err := admin.ListStartOffsets(patiently(t), topic)
+	listed, err := admin.ListStartOffsets(withTimeout(t), topic)
 	harness.Must(t, err)
 	harness.Must(t, listed.Error())
 	found := harness.Ends{}
@@ -64,7 +64,7 @@ func starts(t *testing.T, admin *kadm.Client, topic string) harness.Ends {
 
 func list(t *testing.T, store objstore.Store, prefix string) (objects []objstore.Object) {
 	t.Helper()
-	for object, err := range store.List(patiently(t), prefix) {
+	for object, err := range store.List(withTimeout(t), prefix) {
 		harness.Must(t, err)
 		objects = append(objects, object)
 	}
@@ -80,7 +80,7 @@ func dialCatalog(t *testing.T, c *harness.Cluster) catalog.Catalog {
 
 func keys(t *testing.T, cat catalog.Catalog, prefix string) []catalog.Item {
 	t.Helper()
-	view, err := cat.Read(patiently(t), catalog.Latest, catalog.Prefix(prefix))
+	view, err := cat.Read(withTimeout(t), catalog.Latest, catalog.Prefix(prefix))
 	harness.Must(t, err)
 	return view.Ranges[0]
 }

@@ -13,11 +13,11 @@ import (
 	"github.com/tarnhq/tarn/test/tier"
 )
 
-func TestIdleTableWithDamagedManifestsMendsItself(t *testing.T) {
+func TestIdleTableWithDamagedManifestsRepairsItself(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Grace: time.Hour})
-	c.SetStoreProfile("none") // or a late PUT could mend the damage
+	c.SetStoreProfile("none") // or a late PUT could undo the damage
 	feed, store := c.Feed("orders", 30), c.Store()
 	harness.Must(t, feed.Send(3000))
 	for _, object := range awaitTable(t, c, feed, "orders").Objects {

@@ -33,7 +33,7 @@ func TestDeleteRecordsReachesConsumersAndThenTheTableAndTheStore(t *testing.T) {
 		for partition, offset := range to {
 			offsets.AddOffset("orders", partition, offset, -1)
 		}
-		answers, err := admin.DeleteRecords(patiently(t), offsets)
+		answers, err := admin.DeleteRecords(withTimeout(t), offsets)
 		harness.Must(t, err)
 		return answers["orders"]
 	}
@@ -58,12 +58,12 @@ func TestDeleteRecordsReachesConsumersAndThenTheTableAndTheStore(t *testing.T) {
 		t.Errorf("an earlier offset gave start %d, error %v", got.LowWatermark, got.Err)
 	}
 	consumer := c.Client(kgo.ConsumeResetOffset(kgo.NoResetOffset()), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{"orders": {0: kgo.NewOffset().At(6)}}))
-	if err := consumer.PollFetches(patiently(t)).Err0(); err != kerr.OffsetOutOfRange {
+	if err := consumer.PollFetches(withTimeout(t)).Err0(); err != kerr.OffsetOutOfRange { //nolint:errorlint // it must be that very error
 		t.Errorf("fetching a deleted offset gave %v", err)
 	}
 	consumer.Close()
 	// Only compactors take rows out.
-	live, err := c.Tables().Read(patiently(t), "live.orders")
+	live, err := c.Tables().Read(withTimeout(t), "live.orders")
 	if err != nil || live.Digest != acked {
 		t.Errorf("live holds %+v of %+v (%v)", live.Digest, acked, err)
 	}
@@ -91,7 +91,7 @@ func TestDeleteRecordsReachesConsumersAndThenTheTableAndTheStore(t *testing.T) {
 	}
 	var served harness.Digest
 	c.Stream("orders", served.Add)
-	live, err = tables.Read(patiently(t), "live.orders")
+	live, err = tables.Read(withTimeout(t), "live.orders")
 	if err != nil || live.Digest != served || table.Digest != served || served != kept {
 		t.Errorf("the stream holds %+v, the table %+v and live %+v (%v); want %+v", served, table.Digest, live.Digest, err, kept)
 	}

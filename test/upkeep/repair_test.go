@@ -29,7 +29,7 @@ import (
 	"github.com/tarnhq/tarn/test/tier"
 )
 
-// startToDamage returns a cluster whose store has no late PUT that could mend the damage.
+// startToDamage returns a cluster whose store has no late PUT that could undo the damage.
 func startToDamage(t *testing.T, o harness.Options) *harness.Cluster {
 	o.Brokers, o.StoreProfile = max(o.Brokers, 1), "none"
 	return harness.Start(t, o)
@@ -89,7 +89,7 @@ func TestALostSegmentIsNamedAndBecomesAHoleOnlyWhenThatIsAccepted(t *testing.T) 
 	c.CreateTopic("orders", 1)
 	producer, store := c.Client(), c.Store()
 	for _, value := range []string{"a", "b", "c"} {
-		_, err := send(patiently(t), producer, value)
+		_, err := send(withTimeout(t), producer, value)
 		harness.Must(t, err)
 	}
 	entries := blocksOfFirstLane(t, c)
@@ -112,7 +112,7 @@ func TestALostSegmentIsNamedAndBecomesAHoleOnlyWhenThatIsAccepted(t *testing.T) 
 		t.Fatal(report.Summary())
 	}
 
-	_, err := send(patiently(t), producer, "d")
+	_, err := send(withTimeout(t), producer, "d")
 	harness.Must(t, err)
 	if got := streamed(c); !slices.Equal(got, []string{"0=a", "2=c", "3=d"}) {
 		t.Errorf("a consumer gets %v", got)
@@ -137,7 +137,7 @@ func loseCheckpoint(t *testing.T, c *harness.Cluster, producer *kgo.Client) (sen
 	c.CreateTopic("orders", 1)
 	log := lane.Log{Catalog: dialCatalog(t, c), Store: c.Store()}
 	harness.Eventually(t, func() error {
-		_, err := send(patiently(t), producer, "early")
+		_, err := send(withTimeout(t), producer, "early")
 		harness.Must(t, err)
 		sent++
 		// The broker is idle once its checkpoint is at its newest entry.
@@ -162,7 +162,7 @@ func TestALostCheckpointIsStoredAgainByTheBrokerThatRemembersIt(t *testing.T) {
 		t.Fatal(report.Summary())
 	}
 	c.Restart("broker-0")
-	if offset, err := send(patiently(t), producer, "late"); err != nil || offset != sent {
+	if offset, err := send(withTimeout(t), producer, "late"); err != nil || offset != sent {
 		t.Errorf("got offset %d of %d: %v", offset, sent, err)
 	}
 	expectClean(t, c)
@@ -192,7 +192,7 @@ func TestALaneThatLostItsProducersTakesNewOnesAndHoldsTheOldUntilThatIsAccepted(
 		}
 		return nil
 	})
-	if offset, err := send(patiently(t), c.Client(), "new"); err != nil || offset != sent {
+	if offset, err := send(withTimeout(t), c.Client(), "new"); err != nil || offset != sent {
 		t.Fatalf("a new producer got offset %d of %d: %v", offset, sent, err)
 	}
 
@@ -202,7 +202,7 @@ func TestALaneThatLostItsProducersTakesNewOnesAndHoldsTheOldUntilThatIsAccepted(
 	select {
 	case err := <-held:
 		harness.Must(t, err)
-	case <-patiently(t).Done():
+	case <-withTimeout(t).Done():
 		t.Fatal("the old producer is still held")
 	}
 	if got, want := streamed(c)[sent:], []string{fmt.Sprint(sent, "=new"), fmt.Sprint(sent+1, "=held")}; !slices.Equal(got, want) {
@@ -217,7 +217,7 @@ func TestALaneThatLostItsCheckpointOpensWithoutAnOperator(t *testing.T) {
 	c := startToDamage(t, harness.Options{Compactors: 1, Grace: time.Hour, Flags: brokerFlags("--checkpoint-entries=2")})
 	sent := loseCheckpoint(t, c, c.Client())
 	c.Restart("broker-0")
-	if offset, err := send(patiently(t), c.Client(), "new"); err != nil || offset != sent {
+	if offset, err := send(withTimeout(t), c.Client(), "new"); err != nil || offset != sent {
 		t.Fatalf("a new producer got offset %d of %d: %v", offset, sent, err)
 	}
 	runRepair(t, c) // the object may have had a spill too, which a compactor may not have written again yet
@@ -252,7 +252,7 @@ func TestRepairsUnderLoadLoseNothing(t *testing.T) {
 		"a file":           func() { harness.Must(t, store.Delete(t.Context(), newest(".parquet"))) },
 		"a manifest":       func() { harness.Must(t, store.Delete(t.Context(), newest("-m0.avro"))) },
 	}
-	mended := 0
+	repaired := 0
 	for _, name := range slices.Sorted(maps.Keys(rounds)) {
 		rounds[name]()
 		killed := c.Command("repair")
@@ -273,13 +273,13 @@ func TestRepairsUnderLoadLoseNothing(t *testing.T) {
 			if report.Violations+len(report.Lost) > 0 {
 				t.Fatalf("after damage to %s:\n%s", name, report.Summary())
 			}
-			mended += len(report.Mended)
+			repaired += len(report.Repaired)
 		}
 		expectClean(t, c)
 	}
 	stop()
-	if mended == 0 {
-		t.Error("nothing was mended")
+	if repaired == 0 {
+		t.Error("nothing was repaired")
 	}
 	awaitTable(t, c, feed, "orders")
 	expectStream(t, c, feed, "orders")
@@ -311,7 +311,7 @@ func TestScrubbingFindsADamagedFileThatNobodyReads(t *testing.T) {
 		})
 	}
 	awaitDamaged(1)
-	if report := runRepair(t, c, "--object", file); report.Violations > 0 || report.Mended[0].Object != file {
+	if report := runRepair(t, c, "--object", file); report.Violations > 0 || report.Repaired[0].Object != file {
 		t.Fatal(report.Summary())
 	}
 	awaitDamaged(0)
@@ -327,7 +327,7 @@ func TestADamagedLayoutIsDerivedAndItsColumnsGoOnFilling(t *testing.T) {
 	// filled sends a value, and returns how many rows of each typed column then have one.
 	rows := int64(0)
 	filled := func(value string) map[int]int64 {
-		_, err := send(patiently(t), producer, value)
+		_, err := send(withTimeout(t), producer, value)
 		harness.Must(t, err)
 		rows++
 		counts := map[int]int64{}
@@ -349,9 +349,9 @@ func TestADamagedLayoutIsDerivedAndItsColumnsGoOnFilling(t *testing.T) {
 	}
 	before := filled(`{"id":1,"place":{"city":"Oslo"}}`)
 	key := keys(t, cat, index.LayoutPrefix)[0].Key
-	_, err := cat.Commit(patiently(t), catalog.Txn{Then: []catalog.Op{catalog.Put(key, []byte("?"))}})
+	_, err := cat.Commit(withTimeout(t), catalog.Txn{Then: []catalog.Op{catalog.Put(key, []byte("?"))}})
 	harness.Must(t, err)
-	if report := runRepair(t, c); report.Violations > 0 || report.Mended[0].Object != key {
+	if report := runRepair(t, c); report.Violations > 0 || report.Repaired[0].Object != key {
 		t.Fatal(report.Summary())
 	}
 
@@ -362,7 +362,7 @@ func TestADamagedLayoutIsDerivedAndItsColumnsGoOnFilling(t *testing.T) {
 	expectClean(t, c)
 }
 
-func TestALostSpillIsTakenFromTheTranscript(t *testing.T) {
+func TestALostSpillIsTakenFromTheCatalogLog(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	c := startToDamage(t, harness.Options{Compactors: 1, Grace: time.Hour, Flags: brokerFlags("--checkpoint-entries=2")})
@@ -379,7 +379,7 @@ func TestALostSpillIsTakenFromTheTranscript(t *testing.T) {
 		return nil
 	})
 	harness.Must(t, c.Store().Delete(t.Context(), spill))
-	if report := runRepair(t, c); report.Violations > 0 || len(report.Mended) == 0 {
+	if report := runRepair(t, c); report.Violations > 0 || len(report.Repaired) == 0 {
 		t.Fatal(report.Summary())
 	}
 	expectClean(t, c)

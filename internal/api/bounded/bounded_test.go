@@ -21,7 +21,7 @@ import (
 // stuck ends a test that would otherwise wait for ever.
 const stuck = 2 * time.Minute
 
-var impatient = bounded.Limits{Patience: 300 * time.Millisecond, BodyBytes: 1 << 20, Drain: time.Millisecond}
+var shortLimits = bounded.Limits{Timeout: 300 * time.Millisecond, BodyBytes: 1 << 20, Drain: time.Millisecond}
 
 func serve(t *testing.T, limits bounded.Limits, h http.HandlerFunc) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -72,7 +72,7 @@ func count(w http.ResponseWriter, r *http.Request) {
 
 func TestClientsThatTrickleAreCutOff(t *testing.T) {
 	t.Parallel()
-	address := serve(t, impatient, count)
+	address := serve(t, shortLimits, count)
 	for name, first := range map[string]string{
 		"in the headers":      "GET / HTTP/1.1\r\nHost: x\r\nX-Long: ",
 		"in the body":         "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\n",
@@ -81,7 +81,7 @@ func TestClientsThatTrickleAreCutOff(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			conn := dial(t, address, first)
 			go func() {
-				for range time.Tick(20 * time.Millisecond) { // well within the patience, and far below the rate
+				for range time.Tick(20 * time.Millisecond) { // well within the timeout, and far below the rate
 					if _, err := conn.Write([]byte("a")); err != nil {
 						return
 					}
@@ -111,7 +111,7 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 func TestClientThatNeverReadsIsCutOff(t *testing.T) {
 	t.Parallel()
 	ended := make(chan struct{})
-	address := serve(t, impatient, func(w http.ResponseWriter, _ *http.Request) {
+	address := serve(t, shortLimits, func(w http.ResponseWriter, _ *http.Request) {
 		defer close(ended)
 		for line := make([]byte, 1000); ; {
 			if _, err := w.Write(line); err != nil {
@@ -129,10 +129,10 @@ func TestClientThatNeverReadsIsCutOff(t *testing.T) {
 
 func TestTheHandlersOwnTimeIsNotHeldAgainstTheClient(t *testing.T) {
 	t.Parallel()
-	limits := bounded.Limits{Patience: time.Second, Drain: time.Millisecond}
+	limits := bounded.Limits{Timeout: time.Second, Drain: time.Millisecond}
 	body := bytes.Repeat([]byte("tarn"), 300_000)
 	address := serve(t, limits, func(w http.ResponseWriter, r *http.Request) {
-		dawdle := func() { time.Sleep(limits.Patience * 3 / 2) }
+		dawdle := func() { time.Sleep(limits.Timeout * 3 / 2) }
 		dawdle()
 		got, _ := io.ReadAll(r.Body)
 		r.Body.Read(got)
@@ -158,7 +158,7 @@ func TestSilentConnectionsMakeWayAndBusyOnesDoNot(t *testing.T) {
 	entered := make(chan struct{})
 	held, release := context.WithCancel(t.Context())
 	defer release()
-	address := serve(t, bounded.Limits{Connections: 2, Patience: time.Hour}, func(http.ResponseWriter, *http.Request) {
+	address := serve(t, bounded.Limits{Connections: 2, Timeout: time.Hour}, func(http.ResponseWriter, *http.Request) {
 		entered <- struct{}{}
 		<-held.Done()
 	})
@@ -187,7 +187,7 @@ func TestClientsThatFallSilentInsideARequestMakeWay(t *testing.T) {
 	} {
 		t.Run(path[1:], func(t *testing.T) {
 			entered := make(chan struct{}, 1)
-			address := serve(t, bounded.Limits{Connections: 1, Patience: time.Hour}, func(w http.ResponseWriter, r *http.Request) {
+			address := serve(t, bounded.Limits{Connections: 1, Timeout: time.Hour}, func(w http.ResponseWriter, r *http.Request) {
 				if r.URL.Path == path {
 					entered <- struct{}{}
 				}

@@ -9,7 +9,7 @@ import (
 )
 
 // A crowd bounds a server's connections. When it is full, the one for whose client the
-// server has waited longest makes way, so that strangers who fall silent cannot shut
+// server has waited longest makes way, so that unauthenticated clients who fall silent cannot shut
 // out clients that have work. Only a connection whose handler is at work on a whole
 // request is safe from that.
 type crowd struct {

@@ -38,7 +38,7 @@ func (p *pace) step(sure int64, move func() (int64, error)) (int64, error) {
 	return n, err
 }
 
-func paced(next http.Handler, crowd *crowd, patience time.Duration, maxBodyBytes int64) http.Handler {
+func paced(next http.Handler, crowd *crowd, timeout time.Duration, maxBodyBytes int64) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
 		held := heldBy(r)
@@ -48,15 +48,15 @@ func paced(next http.Handler, crowd *crowd, patience time.Duration, maxBodyBytes
 			visit.endWait()
 		} else {
 			// For a body that the handler leaves unread, which net/http then reads.
-			_ = control.SetReadDeadline(time.Now().Add(patience))
+			_ = control.SetReadDeadline(time.Now().Add(timeout))
 			r = r.WithContext(r.Context())
-			body := &pacedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBodyBytes), pace: pace{patience, patience, control.SetReadDeadline}, held: held, visit: visit}
+			body := &pacedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBodyBytes), pace: pace{timeout, timeout, control.SetReadDeadline}, held: held, visit: visit}
 			defer func() { held.Free(int(body.cost.Load())) }()
 			r.Body = body
 		}
-		next.ServeHTTP(&pacedReply{w, pace{patience, patience, control.SetWriteDeadline}, held, visit}, r)
+		next.ServeHTTP(&pacedReply{w, pace{timeout, timeout, control.SetWriteDeadline}, held, visit}, r)
 		// For what is still buffered, which may have to wait for that body.
-		_ = control.SetWriteDeadline(time.Now().Add(2 * patience))
+		_ = control.SetWriteDeadline(time.Now().Add(2 * timeout))
 	})
 }
 

@@ -31,9 +31,9 @@ type Limits struct {
 	MemoryBytes int
 	// Shedding, if set, is told of each such connection.
 	Shedding func(host string, heldBytes int)
-	// Patience is how long a client may take over its handshake, over its
+	// Timeout is how long a client may take over its handshake, over its
 	// headers, and for each stall in a body or a reply: 10 s.
-	Patience time.Duration
+	Timeout time.Duration
 	// Drain is how long requests may take to finish once the server stops: 5 s.
 	Drain time.Duration
 }
@@ -41,11 +41,11 @@ type Limits struct {
 // Serve answers the listener's clients until ctx ends, and closes it. It speaks
 // HTTP/1.1 only, so that a bound on connections is a bound on requests.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, limits Limits) error {
-	patience := cmp.Or(limits.Patience, 10*time.Second)
+	timeout := cmp.Or(limits.Timeout, 10*time.Second)
 	crowd := &crowd{limit: cmp.Or(limits.Connections, 2048), places: map[net.Conn]*list.Element{}}
 	memory := newMemory(limits)
 	server := &http.Server{
-		Handler: paced(handler, crowd, patience, cmp.Or(limits.BodyBytes, 4<<20)),
+		Handler: paced(handler, crowd, timeout, cmp.Or(limits.BodyBytes, 4<<20)),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			ctx = context.WithValue(ctx, openedKey{}, time.Now().Add(-queuedFor(conn)))
 			ctx = context.WithValue(ctx, cutsKey{}, cutoff.Begin(conn))
@@ -55,7 +55,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 			memory.track(conn, state)
 			crowd.track(conn, state)
 		},
-		ReadHeaderTimeout: patience,
+		ReadHeaderTimeout: timeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          log.New(serverLog{}, "", 0),
@@ -94,7 +94,7 @@ func CutOff(r *http.Request) bool {
 	return !cuts.HeldSince(time.Now()).IsZero()
 }
 
-// serverLog drops failed handshakes, with which a stranger could fill the log.
+// serverLog drops failed handshakes, with which an unauthenticated client could fill the log.
 type serverLog struct{}
 
 func (serverLog) Write(line []byte) (int, error) {

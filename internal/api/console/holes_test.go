@@ -33,7 +33,7 @@ func TestTheTailDoesNotWaitForALastOffsetThatIsAHole(t *testing.T) {
 		began, events := time.Now(), 0
 		end := func(int32) record.Offset { return 10 }
 		w.Must(c.fetch(t.Context(), []read.PartitionFetch{{Topic: orders, MaxBytes: tailBytes}}, end, func(int32, record.Offset, *record.Record) { events++ }))
-		if waited := time.Since(began); events != 1 || waited >= tailPatience {
+		if waited := time.Since(began); events != 1 || waited >= tailTimeout {
 			t.Errorf("it showed %d events after %v", events, waited)
 		}
 	})

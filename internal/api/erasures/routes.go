@@ -33,8 +33,8 @@ const (
 	maxSearchGets            = 32
 )
 
-// A Transcript says when a restore would bring back a revision. *backup.Recorder implements it.
-type Transcript interface {
+// A CatalogLog says when a restore would bring back a revision. *cataloglog.Recorder implements it.
+type CatalogLog interface {
 	AwaitRevision(context.Context, catalog.Revision) error
 	AwaitChange(context.Context, catalog.Revision) error
 }
@@ -46,7 +46,7 @@ type Config struct {
 	Cluster    *cluster.Cluster
 	Topics     *topic.Registry
 	Reader     *read.Reader
-	Transcript Transcript
+	CatalogLog CatalogLog
 	Now        func() time.Time // only dates receipts
 }
 
@@ -57,7 +57,7 @@ type server struct {
 	searches *semaphore.Weighted
 }
 
-// A refusal is an error that trying again does not mend.
+// A refusal is an error that trying again does not fix.
 type refusal struct {
 	status int
 	text   string

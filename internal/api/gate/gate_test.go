@@ -45,14 +45,14 @@ func statuses(g *gate.Router, authorization string) string {
 	return fmt.Sprint(all)
 }
 
-const stranger = "[200 401 401 401 401 401 401 401]"
+const unauthenticated = "[200 401 401 401 401 401 401 401]"
 
 func TestEachRuleAdmitsItsOwn(t *testing.T) {
 	users := gatetest.New(t)
 	g := router(gate.Config{Access: users.Registry})
 	ann := users.Add("ann", access.Read, "a")
 	for authorization, want := range map[string]string{
-		"": stranger, "Bearer": stranger, "Bearer x": stranger, "Basic Og==": stranger, gatetest.Basic("ann", "guess"): stranger,
+		"": unauthenticated, "Bearer": unauthenticated, "Bearer x": unauthenticated, "Basic Og==": unauthenticated, gatetest.Basic("ann", "guess"): unauthenticated,
 		ann:                                 "[200 200 200 403 403 403 403 403]",
 		users.Add("bob", access.Write, "a"): "[200 200 403 403 403 403 403 403]",
 		users.Add(access.Admin, access.Read, "a"): "[200 200 200 200 403 200 200 200]",
@@ -66,7 +66,7 @@ func TestEachRuleAdmitsItsOwn(t *testing.T) {
 func TestMonitorsTokenOpensMetricsOnly(t *testing.T) {
 	g := router(gate.Config{Token: "all", MonitorToken: "some"})
 	for authorization, want := range map[string]string{
-		"": stranger, "Bearer ": stranger, "Bearer al": stranger,
+		"": unauthenticated, "Bearer ": unauthenticated, "Bearer al": unauthenticated,
 		"Bearer some":              "[200 403 403 403 403 403 200 403]",
 		"bearer all":               "[200 200 200 200 403 200 200 200]",
 		gatetest.Basic("x", "all"): "[200 200 200 200 403 200 200 200]",
@@ -75,7 +75,7 @@ func TestMonitorsTokenOpensMetricsOnly(t *testing.T) {
 			t.Errorf("%q got %s, want %s", authorization, got, want)
 		}
 	}
-	if got := statuses(router(gate.Config{MonitorToken: "some"}), "Bearer "); got != stranger {
+	if got := statuses(router(gate.Config{MonitorToken: "some"}), "Bearer "); got != unauthenticated {
 		t.Errorf("with no operator's token, an empty one got %s", got)
 	}
 }

@@ -11,9 +11,9 @@ import (
 // If none of the reply has gone, a refusal takes its place. Otherwise it is broken off.
 type checkedReply struct {
 	http.ResponseWriter
-	warrant *access.Warrant
-	refuse  func(error)
-	before  http.Header // as the handler found them
+	permissions *access.CheckedPermissions
+	refuse      func(error)
+	before      http.Header // as the handler found them
 
 	confirmRefusals func() error
 
@@ -35,7 +35,7 @@ func (w *checkedReply) check() error {
 	if w.err != nil || w.receipt {
 		return w.err
 	}
-	return w.proceedUnless(w.warrant.Check())
+	return w.proceedUnless(w.permissions.Check())
 }
 
 func (w *checkedReply) proceedUnless(err error) error {
@@ -52,7 +52,7 @@ func (w *checkedReply) proceedUnless(err error) error {
 
 func (w *checkedReply) WriteHeader(status int) {
 	// A handler says "not found" of some things that it hides.
-	denies := status == http.StatusForbidden || status == http.StatusNotFound && w.warrant.HasRefused()
+	denies := status == http.StatusForbidden || status == http.StatusNotFound && w.permissions.HasRefused()
 	if denies && !w.begun {
 		if err := w.confirmRefusals(); err != nil {
 			_ = w.proceedUnless(err) // which answers

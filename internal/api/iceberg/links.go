@@ -1,6 +1,7 @@
 package iceberg
 
-// DuckDB reads a small table of "latest" from the brokers, which spares it four trips to the store. See docs/formats/latest.md.
+// DuckDB reads a small table of "latest" from the brokers, which spares it four trips to the store.
+// See docs/internals/formats/latest.md.
 
 import (
 	"bytes"

@@ -7,22 +7,22 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/steering"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
 func TestClientIDCarriesWishes(t *testing.T) {
-	for id, want := range map[string]caller{
+	for id, want := range map[string]steering.Wishes{
 		"billing":                       {},
 		"myzone=a,connections=x":        {},
-		"billing,zone=a,connections=3":  {zone: "a", connections: 3},
-		"ws_az=b connections=999999999": {zone: "b", connections: maxConnectionsPerBroker},
-		"connections=3-StreamThread-1":  {connections: 3},
-		"replay=spares-StreamThread-1":  {replaysOnSpares: true},
-		"connections=-4;zone_id=c":      {zone: "c"},
+		"billing,zone=a,connections=3":  {Zone: "a", Connections: 3},
+		"ws_az=b connections=999999999": {Zone: "b", Connections: steering.MaxConnectionsPerBroker},
+		"connections=3-StreamThread-1":  {Connections: 3},
+		"replay=spares-StreamThread-1":  {ReplaysOnSpares: true},
+		"connections=-4;zone_id=c":      {Zone: "c"},
 	} {
-		want.clientID = id
-		expect(t, id, *caller{zone: "before", connections: 9}.named(id), want)
+		expect(t, id, *caller{wishes: steering.Wishes{Zone: "before", Connections: 9}}.named(id), caller{clientID: id, wishes: want})
 	}
 }
 

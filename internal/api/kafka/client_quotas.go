@@ -5,7 +5,7 @@ package kafka
 //   - Entities are users and client ids. There are no quotas by address, nor on creating topics.
 //   - An entry is made whole or not at all, as in Kafka. The valid entries of a
 //     request are one change, so if they are too many, all of them fail.
-//   - conn_throttle.go enforces them.
+//   - Package admission enforces them.
 
 import (
 	"cmp"

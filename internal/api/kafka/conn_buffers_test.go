@@ -23,7 +23,7 @@ func (f *fixture) crowd(clients int) {
 	f.Cleanup(conns.Wait)
 	poll := f.fetch(0, 0, 0, 0)
 	poll.Topics[0].Partitions = poll.Topics[0].Partitions[1:]
-	poll.MaxWaitMillis, poll.SessionEpoch = int32(patience.Milliseconds()), 0
+	poll.MaxWaitMillis, poll.SessionEpoch = int32(testTimeout.Milliseconds()), 0
 	for i := range clients {
 		near, far := net.Pipe()
 		f.Cleanup(func() { _ = near.Close() })
@@ -41,7 +41,7 @@ func (f *fixture) crowd(clients int) {
 func TestATenthOfTheDefaultMemoryHolds2000Connections(t *testing.T) {
 	f := newFixture(t, func(cfg *Config) { cfg.Limits.ConnectionBytes = defaultConnectionBytes / 10 })
 	f.crowd(2000)
-	expect(t, "open connections", len(f.places), 2000)
+	expect(t, "open connections", f.admission.Connections(), 2000)
 }
 
 func BenchmarkMemoryOf20000Connections(b *testing.B) {
@@ -57,12 +57,12 @@ func BenchmarkMemoryOf20000Connections(b *testing.B) {
 	f := newFixture(b, func(cfg *Config) { cfg.Limits.ConnectionBytes = defaultConnectionBytes })
 	before := used()
 	f.crowd(clients)
-	taken, counted := (used()-before)/clients, float64(f.held.Held())/clients
+	taken, counted := (used()-before)/clients, float64(f.admission.Held())/clients
 	b.ReportMetric(taken, "B/conn")
 	if taken > counted {
 		b.Errorf("a connection takes %.0f bytes, and counts as %.0f", taken, counted)
 	}
-	expect(b, "open connections", len(f.places), clients)
+	expect(b, "open connections", f.admission.Connections(), clients)
 }
 
 func TestAConnectionGivesItsLargeBufferBackAndGoesOn(t *testing.T) {
@@ -70,7 +70,7 @@ func TestAConnectionGivesItsLargeBufferBackAndGoesOn(t *testing.T) {
 	c := f.dial()
 	for range 2 {
 		expect(t, "error code", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf(strings.Repeat("x", 8<<10)))))[0].ErrorCode, 0)
-		f.await("the buffer is given back", func() bool { return f.held.Held() < connCost+minReadBytes })
+		f.await("the buffer is given back", func() bool { return f.admission.Held() < connCost+minReadBytes })
 	}
 }
 

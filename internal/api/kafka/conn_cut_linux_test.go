@@ -11,14 +11,14 @@ import (
 
 // holdBack loses all that the open connections' clients send. release lets TCP deliver it, once the broker has noticed the cuts.
 func (f *fixture) holdBack() (release func()) {
-	mends := map[*conn]func(){}
+	heals := map[*conn]func(){}
 	for _, c := range f.open.all() {
-		mends[c] = cutofftest.Deafen(f, c.tcp)
+		heals[c] = cutofftest.Deafen(f, c.tcp)
 	}
 	return func() {
-		for c, mend := range mends {
+		for c, heal := range heals {
 			f.await("the cut is noticed", func() bool { return !c.cuts.HeldSince(time.Now()).IsZero() })
-			mend()
+			heal()
 		}
 	}
 }

@@ -3,14 +3,13 @@ package kafka
 // Logging in: TLS, then ApiVersions, SaslHandshake and SaslAuthenticate.
 //
 // All of it happens before a connection's two goroutines start, so no other
-// code ever sees a request from a stranger.
+// code ever sees a request from an unauthenticated client.
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -20,40 +19,20 @@ import (
 	"github.com/tarnhq/tarn/internal/state/access"
 )
 
-// What a stranger gets.
+// What an unauthenticated client gets.
 const (
 	loginLimit       = 10 * time.Second
 	maxLoginBytes    = 4 << 10 // in one request
 	maxLoginRequests = 8
-	// strangersShare is the part of all connections that one host's strangers may hold.
-	strangersShare = 4
 )
 
 const (
-	dropHandshake drop = "TLS handshake"
-	dropStranger  drop = "not logged in"
-	dropDenied    drop = "wrong credentials"
-	dropRevoked   drop = "credentials changed"
-	dropUnsure    drop = "cannot check rights"
+	dropHandshake       drop = "TLS handshake"
+	dropUnauthenticated drop = "not logged in"
+	dropDenied          drop = "wrong credentials"
+	dropRevoked         drop = "credentials changed"
+	dropUnsure          drop = "cannot check rights"
 )
-
-// strangers counts, by host, the connections that are logging in.
-type strangers struct {
-	mu     sync.Mutex
-	byHost map[string]int
-}
-
-func (s *strangers) add(host string, n int) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.byHost == nil {
-		s.byHost = map[string]int{}
-	}
-	if s.byHost[host] += n; s.byHost[host] == 0 {
-		delete(s.byHost, host)
-	}
-	return s.byHost[host]
-}
 
 // logIn returns nil once c.login is set.
 func (c *conn) logIn(draining context.Context) error {
@@ -62,9 +41,9 @@ func (c *conn) logIn(draining context.Context) error {
 		c.login = access.OpenSession()
 		return nil
 	}
-	known := sync.OnceFunc(func() { s.strangers.add(c.who.host, -1) })
+	known, ok := s.admission.BeginLogin(c.who.host)
 	defer known()
-	if s.strangers.add(c.who.host, 1) > max(1, cap(s.places)/strangersShare) {
+	if !ok {
 		return dropCrowded
 	}
 	ctx, cancel := context.WithCancel(draining)
@@ -77,7 +56,7 @@ func (c *conn) logIn(draining context.Context) error {
 	case c.sealed != nil && c.sealed.heard == 0: // a health check, and not worth a report
 		return io.EOF
 	case late:
-		return fmt.Errorf("%w within %v", dropStranger, loginLimit)
+		return fmt.Errorf("%w within %v", dropUnauthenticated, loginLimit)
 	}
 	return err
 }
@@ -107,7 +86,7 @@ func (c *conn) converse(ctx context.Context, talk *sasl, known func()) error {
 		if talk.bare {
 			err = c.answerBareToken(ctx, talk, frame)
 		} else {
-			err = c.answerStranger(ctx, talk, frame)
+			err = c.answerUnauthenticated(ctx, talk, frame)
 		}
 		if c.login != nil {
 			known()
@@ -117,7 +96,7 @@ func (c *conn) converse(ctx context.Context, talk *sasl, known func()) error {
 			return err
 		}
 	}
-	return fmt.Errorf("%w after %d requests", dropStranger, maxLoginRequests)
+	return fmt.Errorf("%w after %d requests", dropUnauthenticated, maxLoginRequests)
 }
 
 func (c *conn) readSmallFrame() ([]byte, error) {
@@ -127,15 +106,15 @@ func (c *conn) readSmallFrame() ([]byte, error) {
 	}
 	size := be.Uint32(head)
 	if size > maxLoginBytes {
-		return nil, fmt.Errorf("%w: a frame of %d bytes", dropStranger, size)
+		return nil, fmt.Errorf("%w: a frame of %d bytes", dropUnauthenticated, size)
 	}
 	frame := make([]byte, sizeBytes+size)
 	_, err = io.ReadFull(c.in, frame)
 	return frame[sizeBytes:], err
 }
 
-// answerStranger leaves a reply in c.out, even with some errors.
-func (c *conn) answerStranger(ctx context.Context, talk *sasl, frame []byte) (err error) {
+// answerUnauthenticated leaves a reply in c.out, even with some errors.
+func (c *conn) answerUnauthenticated(ctx context.Context, talk *sasl, frame []byte) (err error) {
 	if len(frame) < minRequestBytes {
 		return fmt.Errorf("%w: a frame of %d bytes", dropMalformed, len(frame))
 	}
@@ -159,7 +138,7 @@ func (c *conn) answerStranger(ctx context.Context, talk *sasl, frame []byte) (er
 	case kmsg.SASLAuthenticate:
 		resp, err = c.authenticate(ctx, talk, r)
 	default:
-		err = fmt.Errorf("%w: it sent %s", dropStranger, r.api.key.Name())
+		err = fmt.Errorf("%w: it sent %s", dropUnauthenticated, r.api.key.Name())
 	}
 	if resp == nil {
 		c.out.Truncate(start)

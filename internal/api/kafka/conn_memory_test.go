@@ -5,19 +5,26 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/admission"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // exhaust takes all of a budget, as other tenants would, and returns what gives it back.
-func exhaust(b *budget) (release func()) {
-	all, _ := b.tryClaim(newTenant(tenantName{}), 1)
-	all.resize(b.bytes)
-	return all.release
+func (f *fixture) exhaust(p admission.Purpose) (release func()) {
+	other := f.admission.Open("elsewhere", func() {})
+	other.Join(f.Context(), admission.Name{User: "other"})
+	all := must(other.Reserve(f.Context(), p, 1))
+	other.Close() // only its reservation stays
+	all.Resize(f.budget(p).Limit())
+	return all.Release
 }
+
+func (f *fixture) budget(p admission.Purpose) *admission.Budget { return f.admission.Budgets()[p] }
 
 func TestALongAdminRequestShutsOutNobody(t *testing.T) {
 	var alter kmsg.IncrementalAlterConfigsRequest
@@ -38,10 +45,10 @@ func TestALongAdminRequestShutsOutNobody(t *testing.T) {
 		long := f.dial()
 		long.send(req)
 		<-begun
-		for _, b := range f.budgets() {
-			expect(t, fmt.Sprintf("what a %T keeps of %s", req, purposeNames[b.purpose]), b.used.Load(), 0)
+		for _, b := range f.admission.Budgets() {
+			expect(t, fmt.Sprintf("what a %T keeps of %s", req, b.Name()), b.Used(), 0)
 		}
-		expect(t, "its connection is charged", f.held.Held() > 10_000*thingCost, true)
+		expect(t, "its connection is charged", f.admission.Held() > 10_000*thingCost, true)
 		ask[kmsg.Response](f.dialAs("other"), &kmsg.ListGroupsRequest{})
 		close(proceed)
 		long.receive()
@@ -51,7 +58,7 @@ func TestALongAdminRequestShutsOutNobody(t *testing.T) {
 func TestARevocationGetsThroughWhateverOthersHold(t *testing.T) {
 	const anything = 1
 	s, _ := newTrusting(t)
-	defer exhaust(s.working)()
+	defer s.exhaust(admission.Working)()
 	c := s.bob()
 	ask[kmsg.Response](c, &kmsg.DescribeUserSCRAMCredentialsRequest{})
 	deleted := ask[*kmsg.DeleteACLsResponse](c, &kmsg.DeleteACLsRequest{Version: 1, Filters: []kmsg.DeleteACLsRequestFilter{
@@ -74,12 +81,12 @@ func TestACrowdThatAsksForAllTopicsKeepsABrokerWithinItsMemory(t *testing.T) {
 		crowd = append(crowd, c)
 	}
 
-	release := exhaust(s.replies)
+	release := s.exhaust(admission.Replies)
 	before := liveBytes()
 	for _, c := range crowd {
 		c.send(&kmsg.MetadataRequest{Version: 9})
 	}
-	s.await("all wait for memory", func() bool { return s.replies.waiting.Load() == clients })
+	s.await("all wait for memory", func() bool { return s.budget(admission.Replies).Waiting() == clients })
 	if each := (liveBytes() - before) / clients; each > smallWorkBytes {
 		t.Errorf("a request that waits keeps %d bytes that nothing counts", each)
 	}
@@ -130,21 +137,18 @@ func TestACrowdOfLargeAdminRequestsWaitsAndKeepsItsConnections(t *testing.T) {
 		crowd[i] = f.dial()
 		ask[kmsg.Response](crowd[i], &kmsg.ApiVersionsRequest{})
 	}
-	var theirs *tenant
-	f.tenants.mu.Lock()
-	for _, only := range f.tenants.byName {
-		theirs = only
+	theirs := func() admission.TenantState {
+		return f.admission.Inspect(admission.Name{User: access.Anonymous, ClientID: "test", Host: "127.0.0.1"})
 	}
-	f.tenants.mu.Unlock()
 
 	for _, c := range crowd {
 		c.send(req)
 	}
-	f.await("one waits or is shed", func() bool { return !theirs.changing.TryAcquire(0) || theirs.shedAt.Load() != 0 })
+	f.await("one waits or is shed", func() bool { return theirs().ChangeWaits || !theirs().LastShed.IsZero() })
 	close(proceed)
 	for _, c := range crowd {
 		c.receive()
 	}
-	expect(t, "when a connection was shed", theirs.shedAt.Load(), 0)
-	f.await("all turns are given back", func() bool { return theirs.changing.TryAcquire(changingParts) })
+	expect(t, "when a connection was shed", theirs().LastShed, time.Time{})
+	f.await("all turns are given back", func() bool { return theirs().Connections > 0 && !theirs().ChangesUnderWay })
 }

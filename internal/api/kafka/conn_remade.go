@@ -22,8 +22,8 @@ var errRemade = refusal{kerr.NotController, "the topic was made again since this
 // mayMeanOlderTopic reports whether a request names a topic that another connection
 // has deleted, and that was made again, since the request may have been sent.
 func (c *conn) mayMeanOlderTopic(ctx context.Context, r *request, req kmsg.Request) bool {
-	habits := c.client.Profile()
-	asksAgain := habits.ResendsChanges || r.api.key == kmsg.DeleteTopics && habits.RetriesTopicDeletions()
+	quirks := c.client.Profile()
+	asksAgain := quirks.ResendsChanges || r.api.key == kmsg.DeleteTopics && quirks.RetriesTopicDeletions()
 	if !asksAgain {
 		return false
 	}

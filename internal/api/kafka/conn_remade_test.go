@@ -9,7 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tarnhq/tarn/internal/api/kafka/habit"
+	"github.com/tarnhq/tarn/internal/api/kafka/quirk"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -83,7 +83,7 @@ func TestNoRequestThatAProxyHeldBackUndoesALaterCommitIfItsClientWouldReconnect(
 		}
 	}
 	steady := f.dialWith("apache-kafka-java", "4.4.0")
-	time.Sleep(habit.ShortestRequestTimeout) // they give up no sooner
+	time.Sleep(quirk.ShortestRequestTimeout) // they give up no sooner
 	for at := range int64(6) {
 		expect(t, "a commit that follows the connection's own", resetOver(steady, "g", at), 0)
 	}
@@ -169,7 +169,7 @@ func TestABusyProducerWithoutIdempotenceIsDoubtedOnlyAfterALull(t *testing.T) {
 	expect(t, "reading the topics", f.cfg.Topics.Sync(t.Context()), nil)
 	expect(t, "the error in the new topic", send(busy), 0)
 
-	time.Sleep(habit.ShortestRequestTimeout) // a client gives up no sooner
+	time.Sleep(quirk.ShortestRequestTimeout) // a client gives up no sooner
 	held.send(f.produce(batchOf("x")))
 	held.expectClosed()
 	expect(t, "the new topic's events", f.eventsOfT(), 1)
@@ -200,7 +200,7 @@ func TestNoChangeThatAProxyHeldBackUndoesALaterOneIfItsClientWouldReconnect(t *t
 		}},
 	}
 	harmless, idle := java(), f.dialWith("librdkafka", "2.16.1")
-	time.Sleep(habit.ShortestRequestTimeout) // they give up no sooner
+	time.Sleep(quirk.ShortestRequestTimeout) // they give up no sooner
 	expect(t, "the later setting", retain(f.dial(), "86400000"), 0)
 	later := f.settings().versionOf(target{aTopic, "t"})
 

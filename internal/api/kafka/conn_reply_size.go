@@ -3,12 +3,13 @@ package kafka
 import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/admission"
 	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 )
 
-// claimReply waits for the memory to encode a reply whose size its request does not bound.
+// reserveReply waits for the memory to encode a reply whose size its request does not bound.
 // Until then its bytes are those of the groups, which all who ask share.
-func (c *conn) claimReply(r *request, resp kmsg.Response, out *encoder) (err error) {
+func (c *conn) reserveReply(r *request, resp kmsg.Response, out *encoder) (err error) {
 	if !r.api.appetite.tellsOfGroups {
 		return nil
 	}
@@ -16,10 +17,10 @@ func (c *conn) claimReply(r *request, resp kmsg.Response, out *encoder) (err err
 	if size <= smallReplyBytes {
 		return nil
 	}
-	if out.memory, err = c.claim(c.writing, c.server.replies, size); err != nil {
+	if out.memory, err = c.admission.Reserve(c.writing, admission.Replies, size); err != nil {
 		return err
 	}
-	out.memory.resize(size) // one claim is granted only so much
+	out.memory.Resize(size) // one reservation is granted only so much
 	out.Reserve(size)
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 	"weak"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/api/kafka/admission"
 )
 
 // evict forgets all batches, as a cache would. It returns a way to tell whether any is still in memory.
@@ -55,7 +57,7 @@ func TestReplyToASlowConsumerKeepsNoBlockAlive(t *testing.T) {
 			time.Sleep(stallCheck / 10) // each look is a whole collection
 			return !anyAlive()
 		})
-		if used := int(f.replies.used.Load()); used < batches*len(value) {
+		if used := int(f.budget(admission.Replies).Used()); used < batches*len(value) {
 			t.Errorf("the reply is charged %d bytes", used)
 		}
 		must(io.ReadFull(c, got[sizeBytes:]))

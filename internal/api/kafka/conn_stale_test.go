@@ -22,16 +22,16 @@ import (
 // beListed lists the broker in the routing. After lapse it is gone from there, and has not seen that.
 func (f *fixture) beListed() (lapse func()) {
 	own := f.cfg.Router.(*route.Router)
-	twin := route.New(route.Config{Catalog: f.catalog, Cluster: f.member, Topics: f.others, Self: own.Self(), Logger: slog.New(slog.DiscardHandler)})
+	duplicate := route.New(route.Config{Catalog: f.catalog, Cluster: f.member, Topics: f.others, Self: own.Self(), Logger: slog.New(slog.DiscardHandler)})
 	ctx, stop := context.WithCancel(f.Context())
 	var running sync.WaitGroup
-	running.Go(func() { twin.Run(ctx) })
+	running.Go(func() { duplicate.Run(ctx) })
 	f.Cleanup(running.Wait)
 	f.await("the broker is listed", func() bool { return own.Sync(ctx) == nil && own.Announced() })
 	return func() {
 		stop()
 		running.Wait()
-		f.await("the broker is not listed", func() bool { return twin.Sync(f.Context()) == nil && !twin.Announced() })
+		f.await("the broker is not listed", func() bool { return duplicate.Sync(f.Context()) == nil && !duplicate.Announced() })
 		time.Sleep(shortestAbsence)
 	}
 }
@@ -88,7 +88,7 @@ func TestAChangeIsNotDroppedAfterAllBrokersWereAway(t *testing.T) {
 }
 
 // awaitRouting keeps a busy machine from passing for a stalled catalog, which is no reason to refuse a batch.
-func awaitRouting(cfg *Config) { cfg.RoutingPatience = patience }
+func awaitRouting(cfg *Config) { cfg.RoutingTimeout = testTimeout }
 
 // The broker hears of the new topic before it hears that it has been away.
 func TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // while nobody else needs that, and is dropped when somebody does.
 const (
 	stallCheck        = 500 * time.Millisecond
-	stallPatience     = 2 * time.Second
+	stallTimeout      = 2 * time.Second
 	stallLimit        = time.Minute // without a single byte
 	minBytesPerSecond = 1 << 20
 )
@@ -41,8 +41,8 @@ func (c *conn) resume(p *progress, step func(deadline time.Time) (int64, error))
 		if now = time.Now(); n > 0 {
 			lastMoved = now
 		}
-		slow := float64(p.moved) < (now.Sub(p.began)-stallPatience).Seconds()*minBytesPerSecond
-		if slow && c.server.short() || now.Sub(lastMoved) > stallLimit {
+		slow := float64(p.moved) < (now.Sub(p.began)-stallTimeout).Seconds()*minBytesPerSecond
+		if slow && c.server.admission.Short() || now.Sub(lastMoved) > stallLimit {
 			return fmt.Errorf("%w: it moved %d bytes of a frame in %v", dropStalled, p.moved, now.Sub(p.began).Round(time.Second))
 		}
 		if err == nil {

@@ -6,14 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/admission"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/quota"
@@ -50,7 +48,7 @@ func TestAProducerIsChargedWhatItsBatchesDecompressToAndIsMuted(t *testing.T) {
 	newcomer := f.dial()
 	newcomer.send(f.produce(batchOf("newcomer")))
 	f.await("the newcomer is muted too", func() bool {
-		return testutil.ToFloat64(f.offenders.seconds.WithLabelValues("ANONYMOUS", "test", "producer_byte_rate")) > 900
+		return f.counted("tarn_kafka_throttled_seconds_total", prometheus.Labels{"user": "ANONYMOUS", "client_id": "test", "reason": "producer_byte_rate"}) > 900
 	})
 	other := ask[*kmsg.ProduceResponse](f.dialAs("other"), f.produce(batchOf("other")))
 	expect(t, "another client's offset", produced(other)[0].BaseOffset, 1)
@@ -124,40 +122,21 @@ func TestOnlyKafkaGoKeepsItsEventsWhileItIsOverItsQuota(t *testing.T) {
 
 func TestRequestTimeIsThrottledAndADrainDoesNotWaitForIt(t *testing.T) {
 	f := newFixture(t)
-	f.limit(quota.Request, 1e-6)
-	for _, req := range []kmsg.Request{&kmsg.MetadataRequest{Version: 12}, &kmsg.ListGroupsRequest{Version: 4}} {
-		c := f.dial()
+	// Each has a client id of its own, and so begins without a debt.
+	asked := map[string]kmsg.Request{"first": &kmsg.MetadataRequest{Version: 12}, "second": &kmsg.ListGroupsRequest{Version: 4}}
+	for clientID := range asked {
+		f.limitClient(clientID, quota.Request, 1e-6) // before any is muted, since a change of quotas would end that
+	}
+	for clientID, req := range asked {
+		c := f.dialAs(clientID)
 		c.send(req)
 		if millis, _ := c.receive().(kmsg.ThrottleResponse).Throttle(); millis < 1_000_000 {
 			t.Errorf("%T is throttled for %d ms", req, millis)
 		}
 		c.send(req)
-		f.meters.mu.Lock()
-		clear(f.meters.byKey)
-		f.meters.mu.Unlock()
 	}
 	f.drain()
 	<-f.stopped
-}
-
-func TestAMeterAllowsItsRateAndForgetsWhatIsPaid(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var ms meters
-		l, began := quotaLimit{rate: 1000}, time.Now()
-		for range 100 {
-			time.Sleep(ms.charge(quota.Produce, l, 500))
-		}
-		expect(t, "the time for 50 seconds' worth", time.Since(began).Round(time.Millisecond), 50*time.Second-quotaBurst)
-
-		for i := range maxMeters + 10 {
-			l.sharers.ClientID = quota.Called(fmt.Sprint(i))
-			ms.charge(quota.Produce, l, 1)
-		}
-		expect(t, "meters", len(ms.byKey), maxMeters)
-		time.Sleep(meterSweepGap)
-		ms.charge(quota.Produce, l, 1)
-		expect(t, "meters, later", len(ms.byKey), 1)
-	})
 }
 
 func TestQuotasAreCheckedAndFilteredAsInKafka(t *testing.T) {
@@ -203,16 +182,6 @@ func TestQuotasAreCheckedAndFilteredAsInKafka(t *testing.T) {
 	}
 }
 
-func TestMetricsNameOnlyTheLatestOffenders(t *testing.T) {
-	f := newFixture(t, func(cfg *Config) { cfg.Registerer = prometheus.NewRegistry() })
-	for i := range 3 * maxOffenders {
-		name := tenantName{clientID: clipped(fmt.Sprint("\xff", i))}
-		f.offenders.slowed(name, fairShare, time.Second)
-		f.offenders.shed(name, 1)
-	}
-	expect(t, "series", testutil.CollectAndCount(f.offenders.seconds)+testutil.CollectAndCount(f.offenders.closed), 2*maxOffenders)
-}
-
 func TestAUserWhoMakesUpClientIDsPassesNoDebtToAnother(t *testing.T) {
 	s := newSecured(t)
 	expect(t, "adding eve", s.users.SetPassword(t.Context(), "eve", "pencil"), nil)
@@ -224,14 +193,12 @@ func TestAUserWhoMakesUpClientIDsPassesNoDebtToAnother(t *testing.T) {
 	must(s.cfg.Quotas.Latest(t.Context()))
 
 	ask[*kmsg.ProduceResponse](s.loggedIn("eve"), s.produce(batchOf("x")))
-	s.meters.mu.Lock()
-	expect(t, "eve's meters", s.meters.byUser["eve"], 1)
-	s.meters.mu.Unlock()
+	expect(t, "eve's meters", s.admission.Inspect(admission.Name{User: "eve"}).Meters, 1)
 
 	// As a request under each id would. They owe enough to outlast the test.
-	for i := range maxMeters + 1 {
-		madeUp := quota.Entity{User: quota.Called("eve"), ClientID: quota.Called(fmt.Sprint(i))}
-		s.meters.charge(quota.Produce, quotaLimit{rate: 1000, user: "eve", sharers: madeUp}, 1e6)
+	for i := range admission.MaxMeters + 1 {
+		madeUp := admission.FindQuotas(s.cfg.Quotas.Current(), admission.Name{User: "eve", ClientID: fmt.Sprint(i)}, true)
+		s.admission.Spend(madeUp, quota.Produce, 1e6)
 	}
 	expect(t, "bob's throttle time", ask[*kmsg.ProduceResponse](s.bob(), s.produce(batchOf("x"))).ThrottleMillis, 0)
 }

@@ -2,7 +2,7 @@ package kafka
 
 // CreatePartitions, versions 0 to 3.
 //
-//   - Of an assignment, only the number of partitions is checked. The request's timeout bears only on the wait for the transcript.
+//   - Of an assignment, only the number of partitions is checked. The request's timeout bears only on the wait for the catalog log.
 
 import (
 	"context"

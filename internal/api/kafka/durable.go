@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// The wait for the transcript lasts as long as the request says, within these bounds. Many requests
+	// The wait for the catalog log lasts as long as the request says, within these bounds. Many requests
 	// say nothing, and one client gives those 10 s. No client should give up before it hears why.
 	minDurableWait = 8 * time.Second
 	maxDurableWait = 20 * time.Second
@@ -36,7 +36,7 @@ func awaitDurable[Req, Resp any](handle func(*Server, context.Context, *caller, 
 		if len(confirmed) == 0 || onlyValidates(req) {
 			return resp
 		}
-		err := s.awaitTranscript(ctx, durableWait(req))
+		err := s.awaitCatalogLog(ctx, durableWait(req))
 		if err == nil {
 			s.withdrawOwedStarts(ctx, confirmed)
 			s.withdrawOwedOffsets(req, confirmed)
@@ -57,13 +57,13 @@ func awaitDurable[Req, Resp any](handle func(*Server, context.Context, *caller, 
 // withdrawOwedStarts is for DeleteRecords. A table's damaged root holds up no other change,
 // but a restore would take an older one, and with it the older starts.
 func (s *Server) withdrawOwedStarts(ctx context.Context, confirmed []confirmation) {
-	if s.cfg.TranscriptOwes == nil {
+	if s.cfg.CatalogLogOwes == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, minDurableWait)
 	defer cancel()
 	for _, c := range confirmed {
-		if t := s.cfg.Topics.Current().ByName(c.startsOf); t != nil && s.cfg.TranscriptOwes(ctx, index.RootKey(t.ID)) {
+		if t := s.cfg.Topics.Current().ByName(c.startsOf); t != nil && s.cfg.CatalogLogOwes(ctx, index.RootKey(t.ID)) {
 			c.withdraw()
 		}
 	}
@@ -85,15 +85,15 @@ func durableWait(req any) time.Duration {
 	return minDurableWait
 }
 
-func (s *Server) awaitTranscript(request context.Context, wait time.Duration) error {
-	if s.cfg.AwaitTranscript == nil {
+func (s *Server) awaitCatalogLog(request context.Context, wait time.Duration) error {
+	if s.cfg.AwaitCatalogLog == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(request), wait)
 	defer cancel()
 	stop := context.AfterFunc(request, func() { time.AfterFunc(durableGrace, cancel) })
 	defer stop()
-	return s.cfg.AwaitTranscript(ctx)
+	return s.cfg.AwaitCatalogLog(ctx)
 }
 
 // A confirmation is the part of a reply that tells a client that one change has been made.

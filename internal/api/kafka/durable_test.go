@@ -19,11 +19,11 @@ func deleteTopicT(f *fixture) (errorCode int16) {
 	return ask[*kmsg.DeleteTopicsResponse](f.dial(), request).Topics[0].ErrorCode
 }
 
-func TestADeletionIsInTheTranscriptBeforeItIsConfirmed(t *testing.T) {
+func TestADeletionIsInTheCatalogLogBeforeItIsConfirmed(t *testing.T) {
 	t.Parallel()
 	var recorded atomic.Bool
 	f := newFixture(t, func(cfg *Config) {
-		cfg.AwaitTranscript = func(context.Context) error {
+		cfg.AwaitCatalogLog = func(context.Context) error {
 			recorded.Store(cfg.Topics.Current().ByName("t") == nil)
 			return nil
 		}
@@ -34,21 +34,21 @@ func TestADeletionIsInTheTranscriptBeforeItIsConfirmed(t *testing.T) {
 }
 
 // If the catalog were lost next, a restore would bring the topic back.
-func TestNoDeletionIsConfirmedWhileTheTranscriptStandsStill(t *testing.T) {
+func TestNoDeletionIsConfirmedWhileTheCatalogLogStandsStill(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, func(cfg *Config) {
-		cfg.AwaitTranscript = func(context.Context) error { return context.DeadlineExceeded }
+		cfg.AwaitCatalogLog = func(context.Context) error { return context.DeadlineExceeded }
 	})
 	if deleteTopicT(f) == 0 {
 		t.Error("it was confirmed")
 	}
 }
 
-func TestAChangeTakesEffectButNoTryOfItIsConfirmedUntilTheTranscriptMoves(t *testing.T) {
+func TestAChangeTakesEffectButNoTryOfItIsConfirmedUntilTheCatalogLogMoves(t *testing.T) {
 	t.Parallel()
 	var moving atomic.Bool
 	f := newFixture(t, func(cfg *Config) {
-		cfg.AwaitTranscript = func(context.Context) error {
+		cfg.AwaitCatalogLog = func(context.Context) error {
 			if !moving.Load() {
 				return context.DeadlineExceeded
 			}
@@ -81,12 +81,12 @@ func TestAChangeTakesEffectButNoTryOfItIsConfirmedUntilTheTranscriptMoves(t *tes
 	want("deleting at last", deleteTopicT(f), kerr.UnknownTopicOrPartition)
 }
 
-// A fakeTranscript has everything, or while it is stalled nothing.
-type fakeTranscript struct{ stalled atomic.Bool }
+// A fakeCatalogLog has everything, or while it is stalled nothing.
+type fakeCatalogLog struct{ stalled atomic.Bool }
 
-func (f *fakeTranscript) Holds(catalog.Revision, func(string) bool) bool { return !f.stalled.Load() }
+func (f *fakeCatalogLog) Holds(catalog.Revision, func(string) bool) bool { return !f.stalled.Load() }
 
-func (f *fakeTranscript) AwaitKeys(context.Context, catalog.Revision, func(string) bool) error {
+func (f *fakeCatalogLog) AwaitKeys(context.Context, catalog.Revision, func(string) bool) error {
 	return context.DeadlineExceeded
 }
 
@@ -105,10 +105,10 @@ func TestOnlyKafkaJSMustJoinAgainAfterACommitThatCannotBeConfirmed(t *testing.T)
 			return ask[*kmsg.OffsetCommitResponse](c, commitOf("g", version, 1, id, 0)).Topics[0].Partitions[0].ErrorCode
 		}
 
-		f.transcript.stalled.Store(true)
+		f.catalogLog.stalled.Store(true)
 		expect(t, "without the bucket", commit(), kerr.CoordinatorNotAvailable.Code)
 		expect(t, "offsets", fetchOffsets(c, "g", 7), "0=42note 1=-1 2=-1 ")
-		f.transcript.stalled.Store(false)
+		f.catalogLog.stalled.Store(false)
 		expect(t, "with the bucket", commit(), want)
 	}
 }
@@ -116,7 +116,7 @@ func TestOnlyKafkaJSMustJoinAgainAfterACommitThatCannotBeConfirmed(t *testing.T)
 func TestANewTopicIsConfirmedBesideAnyDamagedValueButItsOwn(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, func(cfg *Config) {
-		cfg.AwaitTranscript = func(context.Context) error { return cluster.BehindDamage{"topics/name/spoilt"} }
+		cfg.AwaitCatalogLog = func(context.Context) error { return cluster.BehindDamage{"topics/name/spoilt"} }
 	})
 	request := &kmsg.CreateTopicsRequest{Version: 5, Topics: []kmsg.CreateTopicsRequestTopic{
 		{Topic: "spoilt", NumPartitions: 1, ReplicationFactor: 1},
@@ -133,7 +133,7 @@ func TestDeleteRecordsIsNotConfirmedWhileTheBucketLacksItsTablesRoot(t *testing.
 	t.Parallel()
 	var damaged atomic.Bool
 	f := newFixture(t, func(cfg *Config) {
-		cfg.TranscriptOwes = func(_ context.Context, key string) bool {
+		cfg.CatalogLogOwes = func(_ context.Context, key string) bool {
 			return damaged.Load() && key == index.RootKey(cfg.Topics.Current().ByName("t").ID)
 		}
 	})
@@ -163,18 +163,18 @@ func TestOffsetDeleteIsNotConfirmedWhileTheBucketLacksItsGroup(t *testing.T) {
 	deleteOffset := func() int16 {
 		return awaitDurable(succeed)(f.Server, t.Context(), nil, &kmsg.OffsetDeleteRequest{Group: "g"}).Topics[0].Partitions[0].ErrorCode
 	}
-	f.transcript.stalled.Store(true)
+	f.catalogLog.stalled.Store(true)
 	expect(t, "without the group", deleteOffset(), kerr.RequestTimedOut.Code)
-	f.transcript.stalled.Store(false)
+	f.catalogLog.stalled.Store(false)
 	expect(t, "with it", deleteOffset(), 0)
 }
 
 // The group may be gone by a deletion that the bucket lacks.
-func TestOffsetDeleteFindsNoGroupOnlyOnceTheTranscriptMoves(t *testing.T) {
+func TestOffsetDeleteFindsNoGroupOnlyOnceTheCatalogLogMoves(t *testing.T) {
 	t.Parallel()
 	var moving atomic.Bool
 	f := newFixture(t, func(cfg *Config) {
-		cfg.AwaitTranscript = func(context.Context) error {
+		cfg.AwaitCatalogLog = func(context.Context) error {
 			if !moving.Load() {
 				return context.DeadlineExceeded
 			}

@@ -9,7 +9,7 @@ import (
 )
 
 // markAppendTimes cuts the batches that brokers stamped anew, into one for each timestamp. Their
-// headers may make the reply grow by what needs no claim of memory, within the consumer's limits.
+// headers may make the reply grow by what needs no reservation of memory, within the consumer's limits.
 func (f *fetchCall) markAppendTimes() {
 	spare := min(f.limits.MaxBytes-f.foundBytes(), smallReplyBytes)
 	for i := range f.wants {

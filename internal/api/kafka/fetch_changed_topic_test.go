@@ -11,7 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-func TestARunningConsumerNeverGetsADeletedNamesakesEvents(t *testing.T) {
+func TestARunningConsumerNeverGetsEventsOfADeletedTopicOfItsName(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	c := f.dial()

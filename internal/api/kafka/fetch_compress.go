@@ -9,7 +9,7 @@ import (
 const firstFetchWithZstd = 10
 
 // compress gives each batch its topic's codec, or the broker's if the topic names
-// none. The reply only shrinks, so the memory that was claimed for it is enough.
+// none. The reply only shrinks, so the memory that was reserved for it is enough.
 func (f *fetchCall) compress(version int16, brokers record.Codec) {
 	var last *topic.Topic
 	var codec record.Codec

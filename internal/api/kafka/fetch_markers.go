@@ -3,7 +3,7 @@ package kafka
 import (
 	"time"
 
-	"github.com/tarnhq/tarn/internal/api/kafka/habit"
+	"github.com/tarnhq/tarn/internal/api/kafka/quirk"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -13,7 +13,7 @@ import (
 //
 // Not every client can have such a marker: another that fetches in the same version takes it for
 // a step of one offset, and would crawl through a hole. A client id is the user's to choose,
-// so the two are told apart by what they ask for next. See habit.MayDeliverMarkers.
+// so the two are told apart by what they ask for next. See quirk.MayDeliverMarkers.
 type markerHider struct {
 	crawls bool
 
@@ -26,7 +26,7 @@ type markerHider struct {
 // observe reports whether a fetch's markers are to be hidden. It must then not wait in a
 // hole, since such a client follows a stretched batch only if that comes before its long poll is over.
 func (h *markerHider) observe(f *fetchCall, version int16) (hides bool) {
-	if !habit.MayDeliverMarkers(version) {
+	if !quirk.MayDeliverMarkers(version) {
 		return false
 	}
 	for i := range f.wants {

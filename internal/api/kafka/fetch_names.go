@@ -61,7 +61,7 @@ func (b *bookmarks) note(f *fetchCall) {
 // namesSyncLimit outlasts an election in the catalog, which is no reason to send consumers elsewhere.
 const namesSyncLimit = 4 * time.Second
 
-// withholdDeleted takes back the events of a topic that may have had a namesake when the request arrived.
+// withholdDeleted takes back the events of a topic that may have been recreated since the request arrived.
 func (c *conn) withholdDeleted(r *request, f *fetchCall) {
 	if f.foundBytes() == 0 {
 		return

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/admission"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -241,12 +242,11 @@ func TestReplyThatTellsOfAGroupWaitsForItsMemory(t *testing.T) {
 	id := ask[*kmsg.JoinGroupResponse](c, joinWith("g", 80<<10)).MemberID
 	ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{Group: "g", MemberID: id, Generation: 1})
 
-	all := must(f.replies.claim(t.Context(), newTenant(tenantName{}), 1))
-	all.resize(f.replies.bytes)
-	defer all.release()
+	release := f.exhaust(admission.Replies)
+	defer release()
 	c.send(&kmsg.DescribeGroupsRequest{Groups: []string{"g"}})
-	f.await("the reply waits", f.replies.short)
-	all.release()
+	f.await("the reply waits", f.budget(admission.Replies).Short)
+	release()
 	expect(t, "metadata", len(c.receive().(*kmsg.DescribeGroupsResponse).Groups[0].Members[0].ProtocolMetadata), 80<<10)
 }
 
@@ -261,12 +261,11 @@ func TestRepliesToJoinAndSyncWaitForTheirMemory(t *testing.T) {
 		return len(must(f.cfg.Groups.Describe(t.Context(), "g")).Members) == 2
 	})
 	askWithoutMemory := func(req kmsg.Request) kmsg.Response {
-		all := must(f.replies.claim(t.Context(), newTenant(tenantName{}), 1))
-		all.resize(f.replies.bytes)
-		defer all.release()
+		release := f.exhaust(admission.Replies)
+		defer release()
 		leader.send(req)
-		f.await("the reply waits", f.replies.short)
-		all.release()
+		f.await("the reply waits", f.budget(admission.Replies).Short)
+		release()
 		return leader.receive()
 	}
 	expect(t, "members", len(askWithoutMemory(join).(*kmsg.JoinGroupResponse).Members), 2)

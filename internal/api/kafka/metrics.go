@@ -45,8 +45,8 @@ func newMetrics(s *Server) *metrics {
 		}
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("connections", "Open connections.")),
-		func() float64 { return float64(len(s.places)) })
-	with.NewGauge(prometheus.GaugeOpts(opts("connections_limit", "The most connections that may be open."))).Set(float64(s.maxConnections()))
+		func() float64 { return float64(s.admission.Connections()) })
+	with.NewGauge(prometheus.GaugeOpts(opts("connections_limit", "The most connections that may be open."))).Set(float64(s.admission.MaxConnections()))
 	describeMemory := func(name string, used, waiting func() int64, limit int) {
 		gauge := func(metric, help string, value func() int64) {
 			o := prometheus.GaugeOpts(opts(metric, help))
@@ -57,10 +57,10 @@ func newMetrics(s *Server) *metrics {
 		gauge("memory_waiters", "Connections that wait for memory.", waiting)
 		gauge("memory_limit_bytes", "The most that they may hold.", func() int64 { return int64(limit) })
 	}
-	for _, b := range s.budgets() {
-		describeMemory(purposeNames[b.purpose], b.used.Load, b.waiting.Load, b.bytes)
+	for _, b := range s.admission.Budgets() {
+		describeMemory(b.Name(), b.Used, b.Waiting, b.Limit())
 	}
-	describeMemory("connections", s.held.Held, func() int64 { return 0 }, s.held.Bytes)
+	describeMemory("connections", s.admission.Held, func() int64 { return 0 }, s.admission.HeldLimit())
 	return m
 }
 
@@ -70,7 +70,7 @@ func (m *metrics) failed(r *request, err error) {
 
 // zoneBytes returns the counter for a caller's traffic.
 func (s *Server) zoneBytes(who *caller) *prometheus.Counter {
-	switch s.cfg.Router.Current().ZoneOf(who.zone) {
+	switch s.cfg.Router.Current().ZoneOf(who.wishes.Zone) {
 	case "":
 		return &s.metrics.noZoneBytes
 	case s.cfg.Router.Self().Zone:

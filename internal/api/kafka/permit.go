@@ -65,13 +65,13 @@ func (who *caller) confirmed(ctx context.Context) (_ *access.Rights, err error) 
 	if !who.isUser {
 		return who.rights, nil
 	}
-	warrant := who.warrant
-	if warrant == nil { // a Produce or a Fetch
-		if warrant, err = who.login.Warrant(); err != nil {
+	permissions := who.permissions
+	if permissions == nil { // a Produce or a Fetch
+		if permissions, err = who.login.CheckedPermissions(); err != nil {
 			return nil, err
 		}
 	}
-	return warrant.Confirm(ctx)
+	return permissions.Confirm(ctx)
 }
 
 // toManage is for the requests about users and ACLs.

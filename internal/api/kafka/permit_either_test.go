@@ -17,12 +17,12 @@ func TestCreationGoesOnWhileEitherOfItsRightsLasts(t *testing.T) {
 			must(s.users.DeleteACLs(t.Context(), access.Filter{Permission: access.Allow, Operation: access.Create, Kind: on.Kind, Pattern: access.AnyPattern}))
 		}
 		session := must(s.users.Login(t.Context(), "bob", "pencil", "127.0.0.1:1"))
-		who := &caller{warrant: must(session.Warrant())}
+		who := &caller{permissions: must(session.CheckedPermissions())}
 		expect(t, "with both", who.toCreate("new"), nil)
 		revoke(order[0])
-		expect(t, "with one", who.warrant.Check(), nil)
+		expect(t, "with one", who.permissions.Check(), nil)
 		revoke(order[1])
-		expect(t, "with neither", errorCode(who.warrant.Check()), kerr.TopicAuthorizationFailed.Code)
+		expect(t, "with neither", errorCode(who.permissions.Check()), kerr.TopicAuthorizationFailed.Code)
 	}
 }
 
@@ -47,13 +47,13 @@ func TestADenialOnItsTopicEndsACreationThatIsUnderWay(t *testing.T) {
 	for _, clusterFirst := range []bool{false, true} {
 		s, _ := newTrusting(t)
 		session := must(s.users.Login(t.Context(), "bob", "pencil", "127.0.0.1:1"))
-		who := &caller{warrant: must(session.Warrant())}
+		who := &caller{permissions: must(session.CheckedPermissions())}
 		expect(t, "with no denial", who.toCreate("new"), nil)
 		if clusterFirst {
 			s.deny(access.Cluster)
-			expect(t, "with one on the cluster", who.warrant.Check(), nil)
+			expect(t, "with one on the cluster", who.permissions.Check(), nil)
 		}
 		s.deny(access.Topic("new"))
-		expect(t, "with one on the topic", errorCode(who.warrant.Check()), kerr.TopicAuthorizationFailed.Code)
+		expect(t, "with one on the topic", errorCode(who.permissions.Check()), kerr.TopicAuthorizationFailed.Code)
 	}
 }

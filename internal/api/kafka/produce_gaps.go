@@ -8,7 +8,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tarnhq/tarn/internal/api/kafka/habit"
+	"github.com/tarnhq/tarn/internal/api/kafka/quirk"
+	"github.com/tarnhq/tarn/internal/api/kafka/steering"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -19,8 +20,8 @@ const (
 	// then clients have given up on whatever they had sent behind it.
 	gapLife = time.Minute
 	maxGaps = 20_000
-	// gapPatience is how long a client that RenumbersAtGap is given to fill a gap that this connection cannot explain.
-	gapPatience = 5 * time.Second
+	// gapTimeout is how long a client that RenumbersAtGap is given to fill a gap that this connection cannot explain.
+	gapTimeout = 5 * time.Second
 	// refusalsBeforeResuming is how often such a client must have come back with one batch
 	// before it may resume there, since the batch may have got ahead of an earlier one's retry.
 	refusalsBeforeResuming = 4
@@ -39,7 +40,7 @@ var (
 //
 // The failed batch may have been on another connection: if a client that RenumbersAtGap has moved a
 // partition by the time it hears of the failure, the next batch can go out before the
-// retry. So it is spared any gap at first. A true one is still there after gapPatience.
+// retry. So it is spared any gap at first. A true one is still there after gapTimeout.
 //
 // A producer that the partition does not know, and that does not start at zero, is one of
 // two. Its first batch is still on its way, perhaps through another broker, and must not be
@@ -86,7 +87,7 @@ func (s *sequenceGaps) markResumers(p *produceCall) {
 }
 
 // resumeAtOnce spares an unknown producer its refusal, if it can have no earlier batch on its way.
-func (s *sequenceGaps) resumeAtOnce(p *produceCall, client *habit.Client) {
+func (s *sequenceGaps) resumeAtOnce(p *produceCall, client *quirk.Client) {
 	for ref, batches := range p.byTopic() {
 		for i := range batches {
 			b := &batches[i]
@@ -119,7 +120,7 @@ func (s *sequenceGaps) precede(ref topicRef, b *ingest.Batch) bool {
 }
 
 // review takes note of a batch's outcome, and may change its error.
-func (s *sequenceGaps) review(ref topicRef, b *ingest.Batch, habits *habit.Profile) {
+func (s *sequenceGaps) review(ref topicRef, b *ingest.Batch, quirks *quirk.Profile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b.Err == nil && len(s.open) == 0 {
@@ -138,12 +139,12 @@ func (s *sequenceGaps) review(ref topicRef, b *ingest.Batch, habits *habit.Profi
 		if recent && last.before(b.Sequence) || time.Since(s.full) < gapLife {
 			b.Err = errFollowed
 		} else if errors.Is(b.Err, lane.ErrUnknownProducer) {
-			s.noteUnknownProducer(key, b, habits)
+			s.noteUnknownProducer(key, b, quirks)
 			b.Err = errUnknownProducer
-		} else if habits.RenumbersAtGap {
+		} else if quirks.RenumbersAtGap {
 			s.spareGap(key, b)
 		}
-	case errors.Is(b.Err, ingest.ErrRefused), errors.Is(b.Err, ingest.ErrUnknown), b.Err == errMoved:
+	case errors.Is(b.Err, ingest.ErrRefused), errors.Is(b.Err, ingest.ErrUnknown), errors.Is(b.Err, steering.ErrMoved):
 		if !recent || !last.before(b.Sequence) {
 			last.sequence = b.Sequence
 		}
@@ -154,7 +155,7 @@ func (s *sequenceGaps) review(ref topicRef, b *ingest.Batch, habits *habit.Profi
 }
 
 // noteUnknownProducer is for a batch of an unknown producer that has no failed batch before it.
-func (s *sequenceGaps) noteUnknownProducer(key partitionRef, b *ingest.Batch, habits *habit.Profile) {
+func (s *sequenceGaps) noteUnknownProducer(key partitionRef, b *ingest.Batch, quirks *quirk.Profile) {
 	last, known := s.open[key]
 	if !known && len(s.open) >= maxGaps {
 		return // it gets its turn once others have resumed
@@ -163,7 +164,7 @@ func (s *sequenceGaps) noteUnknownProducer(key partitionRef, b *ingest.Batch, ha
 	if last.isUnknownProducer(b) && last.sequence == b.Sequence {
 		next.refusals = min(last.refusals+1, refusalsBeforeResuming)
 	}
-	next.resumes = !habits.RenumbersAtGap || next.refusals == refusalsBeforeResuming
+	next.resumes = !quirks.RenumbersAtGap || next.refusals == refusalsBeforeResuming
 	s.put(key, next)
 }
 
@@ -174,14 +175,14 @@ func (s *sequenceGaps) cost() int {
 	return len(s.open)*mapEntryCost + s.nameBytes
 }
 
-// spareGap has a batch tried again, unless its partition has had a gap for gapPatience.
+// spareGap has a batch tried again, unless its partition has had a gap for gapTimeout.
 func (s *sequenceGaps) spareGap(key partitionRef, b *ingest.Batch) {
 	last := s.open[key]
 	if time.Since(last.gapSeen) >= gapLife {
 		last.gapSeen = time.Now()
 		s.put(key, last)
 	}
-	if time.Since(last.gapSeen) < gapPatience {
+	if time.Since(last.gapSeen) < gapTimeout {
 		b.Err = errFollowed
 	}
 }

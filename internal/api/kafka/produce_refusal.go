@@ -3,12 +3,12 @@ package kafka
 // What a producer without sequence numbers is told of a refusal.
 //
 // Some clients send a batch again after NOT_LEADER_OR_FOLLOWER even with retries=0, behind later
-// ones, and report no error. Those are given an error whose retry they count (habit.Profile.CountedRefusal).
+// ones, and report no error. Those are given an error whose retry they count (quirk.Profile.CountedRefusal).
 //
 // For some the only such error is NOT_ENOUGH_REPLICAS, after which they do not look for the leader, and
 // would spend their few retries here. But what they do next tells which kind they are. One that sends the
 // refused event again has retries, and from then on gets the plain error. One that does not has reported
-// the failure, and is made to ask for Metadata by a close. See journal/bug-librdkafka-uncounted-retries.md.
+// the failure, and is made to ask for Metadata by a close. See journal/counted-retries.md.
 
 import (
 	"sync"
@@ -17,6 +17,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/admission"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
@@ -104,7 +105,7 @@ func firstEvent(b *ingest.Batch) (hash uint64, ok bool) {
 			return 0, false
 		}
 		var err error
-		if parsed, err = record.Parse(b.Records, maxInflatedBytes); err != nil {
+		if parsed, err = record.Parse(b.Records, admission.MaxInflatedBytes); err != nil {
 			return 0, false
 		}
 	}

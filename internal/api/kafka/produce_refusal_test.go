@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/steering"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -91,7 +92,7 @@ func TestAProducerIsSentToTheLeaderOnlyOnceItHasRetried(t *testing.T) {
 func TestTheRetryOfABatchThatWasNotParsedIsRecognised(t *testing.T) {
 	t.Parallel()
 	wire := batchOf("x")
-	unparsed := ingest.Batch{Batch: record.Batch{Records: wire}, Err: errMoved}
+	unparsed := ingest.Batch{Batch: record.Batch{Records: wire}, Err: steering.ErrMoved}
 	noteUnsequenced(&unparsed, wire)
 	got, _ := firstEvent(&unparsed)
 	want, ok := firstEvent(&ingest.Batch{Batch: must(record.Parse(wire, len(wire)))})

@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/steering"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -28,15 +29,15 @@ func TestAStarvedProducerIsShownMoreBrokers(t *testing.T) {
 	partition := int32(0)
 	f.await("the producer is refused", func() (refused bool) {
 		f.log.pause()
-		for range idempotentWindow {
+		for range steering.IdempotentWindow {
 			req := f.produce(numbered)
 			req.Topics[0].Partitions[0].Partition = partition % f.topic.Partitions
 			partition++
 			starving.send(req)
 		}
-		f.await("its window is full", func() bool { return f.log.holding() == idempotentWindow })
+		f.await("its window is full", func() bool { return f.log.holding() == steering.IdempotentWindow })
 		f.log.resume()
-		for range idempotentWindow {
+		for range steering.IdempotentWindow {
 			refused = produced(starving.receive())[0].ErrorCode == kerr.NotLeaderForPartition.Code || refused
 		}
 		return refused
@@ -73,11 +74,4 @@ func TestAStarvedProducerIsShownMoreBrokers(t *testing.T) {
 	both := shown(starving, "other", true)
 	expect(t, "the leaders of its second topic", both[1], 3)
 	expect(t, "the brokers when it asks about the first again", shown(starving, "wide", true)[0], both[0])
-}
-
-func TestOnlyAFullWindowOverManyPartitionsIsStarvation(t *testing.T) {
-	many, few := make([]sampled, leastRun+1), make([]sampled, leastRun)
-	expect(t, "a full window", (&starvation{requests: 40, filled: 8, sampled: many}).starved(), true)
-	expect(t, "a window with room", (&starvation{requests: 40, filled: 3, sampled: many}).starved(), false)
-	expect(t, "a few hot partitions", (&starvation{requests: 40, filled: 40, sampled: few}).starved(), false)
 }

@@ -20,7 +20,7 @@ func (f *fixture) recreate() {
 	must(f.others.Create(f.Context(), topic.Spec{Name: "t", Partitions: 4}))
 }
 
-func TestEndOffsetIsNeverThatOfADeletedNamesake(t *testing.T) {
+func TestEndOffsetIsNeverThatOfADeletedTopicOfItsName(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	client := f.dial()
@@ -40,7 +40,7 @@ func TestEndOffsetIsNeverThatOfADeletedNamesake(t *testing.T) {
 
 // The catalog may be back by the time the Reader asks it, and the deleted topic's
 // start would make a consumer skip the new topic's first events.
-func TestEarliestOffsetIsNeverThatOfADeletedNamesake(t *testing.T) {
+func TestEarliestOffsetIsNeverThatOfADeletedTopicOfItsName(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.recreate()
@@ -50,7 +50,7 @@ func TestEarliestOffsetIsNeverThatOfADeletedNamesake(t *testing.T) {
 	expect(t, "whether a broker that cannot know says to retry", kerr.IsRetriable(kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode)), true)
 }
 
-func TestCommitIsNeverStoredForADeletedNamesake(t *testing.T) {
+func TestCommitIsNeverStoredForADeletedTopicOfItsName(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	commit := func(offset int64) {
@@ -72,7 +72,7 @@ func TestCommitIsNeverStoredForADeletedNamesake(t *testing.T) {
 	expect(t, "the committed offset", ask[*kmsg.OffsetFetchResponse](f.dial(), req).Topics[0].Partitions[0].Offset, 3)
 }
 
-func TestNewConsumerNeverGetsADeletedNamesakesEvents(t *testing.T) {
+func TestNewConsumerNeverGetsEventsOfADeletedTopicOfItsName(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	client := f.dial()

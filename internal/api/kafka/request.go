@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/admission"
 	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/intake"
@@ -27,12 +28,12 @@ type request struct {
 	stale       *staleness // nil unless it is an admin's change
 
 	body     []byte
-	frame    *codec.Frame // holds body, unless a handler may keep parts of that
-	memory   claim        // for the frame
-	working  claim        // for decoding and answering it
-	changing changeTurn   // see awaitOwnChanges
-	window   int64        // its share of the connection's window
-	held     int          // what it has added to the connection's held
+	frame    *codec.Frame          // holds body, unless a handler may keep parts of that
+	memory   admission.Reservation // for the frame
+	working  admission.Reservation // for decoding and answering it
+	changing admission.ChangeTurn
+	window   int64 // its share of the connection's window
+	held     int   // what it has added to the connection's held memory
 
 	ticket intake.Ticket // of a Produce, until it is written
 	stuck  bool          // see awaitIntake
@@ -107,9 +108,9 @@ func (r *request) dropFrame() {
 
 func (r *request) recycle() {
 	r.dropFrame()
-	r.memory.release()
-	r.working.release()
-	r.changing.release()
+	r.memory.Release()
+	r.working.Release()
+	r.changing.Release()
 	if r.finished != nil {
 		close(r.finished)
 	}

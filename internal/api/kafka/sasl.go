@@ -43,7 +43,7 @@ func (c *conn) handshake(talk *sasl, r *request) (kmsg.Response, error) {
 	resp := &kmsg.SASLHandshakeResponse{}
 	if talk.step != nil {
 		resp.ErrorCode = kerr.IllegalSaslState.Code
-		return resp, fmt.Errorf("%w: a second SaslHandshake", dropStranger)
+		return resp, fmt.Errorf("%w: a second SaslHandshake", dropUnauthenticated)
 	}
 	asked := req.(*kmsg.SASLHandshakeRequest).Mechanism
 	for _, m := range access.Mechanisms {
@@ -56,7 +56,7 @@ func (c *conn) handshake(talk *sasl, r *request) (kmsg.Response, error) {
 	}
 	if talk.bare = r.version == 0; talk.step == nil {
 		resp.ErrorCode = kerr.UnsupportedSaslMechanism.Code
-		return resp, fmt.Errorf("%w: an unknown SASL mechanism", dropStranger)
+		return resp, fmt.Errorf("%w: an unknown SASL mechanism", dropUnauthenticated)
 	}
 	return resp, nil
 }
@@ -98,7 +98,7 @@ func (c *conn) authenticate(ctx context.Context, talk *sasl, r *request) (kmsg.R
 	resp := &kmsg.SASLAuthenticateResponse{}
 	if talk.step == nil {
 		resp.ErrorCode = kerr.IllegalSaslState.Code
-		return resp, fmt.Errorf("%w: SaslAuthenticate before SaslHandshake", dropStranger)
+		return resp, fmt.Errorf("%w: SaslAuthenticate before SaslHandshake", dropUnauthenticated)
 	}
 	switch resp.SASLAuthBytes, err = c.advance(ctx, talk, req.(*kmsg.SASLAuthenticateRequest).SASLAuthBytes); err {
 	case dropUnsure:

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/admission"
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -57,7 +58,7 @@ func (s secured) add(acls ...access.ACL) {
 	expect(s.TB, "adding ACLs", s.users.AddACLs(s.Context(), acls...), nil)
 }
 
-func (s secured) stranger() *client {
+func (s secured) unauthenticated() *client {
 	c := s.dial()
 	c.Conn = tls.Client(c.Conn, &tls.Config{RootCAs: s.roots, ServerName: "127.0.0.1"})
 	return c
@@ -66,7 +67,7 @@ func (s secured) stranger() *client {
 func (s secured) bob() *client { return s.loggedIn("bob") }
 
 func (s secured) loggedIn(user string) *client {
-	c := s.stranger()
+	c := s.unauthenticated()
 	ask[kmsg.Response](c, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "PLAIN"})
 	expect(s.TB, "logging in", ask[*kmsg.SASLAuthenticateResponse](c, &kmsg.SASLAuthenticateRequest{Version: 2, SASLAuthBytes: []byte("\x00" + user + "\x00pencil")}).ErrorCode, 0)
 	return c
@@ -75,7 +76,7 @@ func (s secured) loggedIn(user string) *client {
 func TestOldClientsLogInWithBareTokens(t *testing.T) {
 	s := newSecured(t)
 	for token, admitted := range map[string]bool{"\x00bob\x00pencil": true, "bob\x00bob\x00pencil": true, "admin\x00bob\x00pencil": false, "\x00bob\x00pen": false} {
-		c := s.stranger()
+		c := s.unauthenticated()
 		ask[kmsg.Response](c, &kmsg.SASLHandshakeRequest{Mechanism: "PLAIN"})
 		c.Write(append(be.AppendUint32(nil, uint32(len(token))), token...))
 		if _, err := c.frame(); (err == nil) != admitted {
@@ -86,27 +87,29 @@ func TestOldClientsLogInWithBareTokens(t *testing.T) {
 	}
 }
 
-func TestStrangersGetFewBytesRequestsSecondsAndConnections(t *testing.T) {
+func TestUnauthenticatedClientsGetFewBytesRequestsSecondsAndConnections(t *testing.T) {
 	t.Parallel()
-	s := newSecured(t, func(cfg *Config) { cfg.Limits.Connections = 2 * strangersShare })
-	alone := func() { s.await("the strangers are gone", func() bool { return len(s.places) == 1 }) }
-	bob, large := s.bob(), s.stranger()
+	s := newSecured(t, func(cfg *Config) { cfg.Limits.Connections = 2 * admission.UnauthenticatedShare })
+	alone := func() {
+		s.await("the unauthenticated clients are gone", func() bool { return s.admission.Connections() == 1 })
+	}
+	bob, large := s.bob(), s.unauthenticated()
 	large.send(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: string(make([]byte, maxLoginBytes))})
 	large.expectClosed()
 	alone()
 
-	chatty := s.stranger()
+	chatty := s.unauthenticated()
 	for range maxLoginRequests {
 		ask[kmsg.Response](chatty, &kmsg.ApiVersionsRequest{})
 	}
 	chatty.expectClosed()
 	alone()
 
-	idle := []*client{s.stranger(), s.stranger()}
+	idle := []*client{s.unauthenticated(), s.unauthenticated()}
 	for _, c := range idle {
 		ask[kmsg.Response](c, &kmsg.ApiVersionsRequest{})
 	}
-	third := s.stranger()
+	third := s.unauthenticated()
 	third.send(&kmsg.ApiVersionsRequest{})
 	third.expectClosed()
 	for _, c := range idle {
@@ -297,7 +300,7 @@ func TestRepliesSayWhatTheCallerMayDo(t *testing.T) {
 	expect(t, "the cluster", cluster.ClusterAuthorizedOperations, create|describe)
 }
 
-func TestStrangersHandshakeIsSmall(t *testing.T) {
+func TestAnUnauthenticatedClientsHandshakeIsSmall(t *testing.T) {
 	s := newSecured(t)
 	c := s.dial()
 	c.Conn = tls.Client(c.Conn, &tls.Config{RootCAs: s.roots, ServerName: "127.0.0.1", NextProtos: slices.Repeat([]string{strings.Repeat("p", 250)}, 240)})

@@ -21,7 +21,7 @@ type promptBucket struct{}
 
 func (promptBucket) AwaitKeys(context.Context, catalog.Revision, func(string) bool) error { return nil }
 
-func (promptBucket) AddPages(txn.Note) <-chan struct{} {
+func (promptBucket) AddPages(txn.LedgerRecord) <-chan struct{} {
 	stored := make(chan struct{})
 	close(stored)
 	return stored

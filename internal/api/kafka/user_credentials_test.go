@@ -12,7 +12,7 @@ import (
 
 func TestRotationThatIncludesTheCallerIsWholeAndAnswered(t *testing.T) {
 	s := newSecured(t, func(cfg *Config) {
-		cfg.AwaitTranscript = func(context.Context) error {
+		cfg.AwaitCatalogLog = func(context.Context) error {
 			time.Sleep(50 * time.Millisecond) // as a store takes
 			return nil
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/admission"
 	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -29,13 +30,13 @@ func readTopicRef(in *codec.Decoder, byID bool, known *topic.Set) topicRef {
 // An encoder holds a connection's replies until they are written.
 type encoder struct {
 	codec.Encoder
-	memory claim // for those that are large
+	memory admission.Reservation // for those that are large
 }
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
 func (e *encoder) recycle() {
-	e.memory.release()
+	e.memory.Release()
 	e.Reset()
 	encoders.Put(e)
 }

@@ -58,7 +58,7 @@ func play(t *testing.T, script string, handlers ...http.Handler) {
 	}
 }
 
-func TestNoChangeIsConfirmedWhileTheTranscriptStandsStill(t *testing.T) {
+func TestNoChangeIsConfirmedWhileTheCatalogLogStandsStill(t *testing.T) {
 	log, cat := slog.New(slog.DiscardHandler), catalog.NewMemory()
 	member, err := cluster.Join(t.Context(), cat, objstore.NewMemory())
 	if err != nil {
@@ -79,7 +79,7 @@ func TestNoChangeIsConfirmedWhileTheTranscriptStandsStill(t *testing.T) {
 	var handlers []http.Handler
 	for range 2 {
 		routes := gate.New(gate.Config{})
-		Mount(routes, Config{Schemas: schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Logger: log}), AwaitTranscript: await, Logger: log})
+		Mount(routes, Config{Schemas: schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Logger: log}), AwaitCatalogLog: await, Logger: log})
 		handlers = append(handlers, routes)
 	}
 

@@ -51,7 +51,7 @@ type Config struct {
 	Transport http.RoundTripper // to it; may be nil
 	// DialTLS is that of query.Config.
 	DialTLS func(ctx context.Context, network, address string) (net.Conn, error)
-	// Exposed is set if strangers can connect. An open cluster is then not served.
+	// Exposed is set if unauthenticated clients can connect. An open cluster is then not served.
 	Exposed bool
 
 	// Worker is the command line of a program that calls Work.

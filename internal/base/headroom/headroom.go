@@ -4,7 +4,7 @@
 // heap, and Go's limit on that is soft. The collector makes nobody wait for a buffer without
 // pointers. And once it seems to take half of the time, as it does on starved processors, the
 // runtime lets the heap grow instead. So whoever is about to allocate in bulk says so here, and
-// waits for a whole collection if there is no room. See journal/bug-overload-and-replay-pass-the-memory-bound.md.
+// waits for a whole collection if there is no room. See journal/memory-headroom.md.
 package headroom
 
 import (

@@ -12,17 +12,17 @@ import (
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 )
 
-// putBack is a catalog as it was at some revision.
-type putBack struct {
+// rolledBack is a catalog as it was at some revision.
+type rolledBack struct {
 	catalog.Catalog
 	to catalog.Revision
 }
 
-func (p putBack) Read(ctx context.Context, _ catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+func (p rolledBack) Read(ctx context.Context, _ catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
 	return p.Catalog.Read(ctx, p.to, ranges...)
 }
 
-func TestACatalogFromAfterTheNewestMarkAndBeforeTheNewestImageIsAViolation(t *testing.T) {
+func TestACatalogFromAfterTheNewestMarkAndBeforeTheNewestLogObjectIsAViolation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		revision := func() catalog.Revision {
@@ -31,7 +31,7 @@ func TestACatalogFromAfterTheNewestMarkAndBeforeTheNewestImageIsAViolation(t *te
 			return view.Revision
 		}
 		s.Must(backup.Keep(t.Context(), s.Cluster, s.Store, s.Logger))
-		old := putBack{s.Catalog, revision()}
+		old := rolledBack{s.Catalog, revision()}
 		s.Create("confirmed", 1)
 		s.Must(backup.Keep(t.Context(), s.Cluster, s.Store, s.Logger))
 		before := revision()

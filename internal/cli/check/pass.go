@@ -32,7 +32,7 @@ type pass struct {
 	*audit
 
 	own      sync.Mutex
-	claims   inspect.Claims
+	expected inspect.Expectations
 	namedBy  map[string]subject
 	suspects map[string]subject // objects that the store did not have
 	blocked  bool               // by a suspect, which names others
@@ -44,7 +44,7 @@ func (a *audit) settle(ctx context.Context, s subject, part func(context.Context
 	var suspects map[string]subject
 	thorough := false // an earlier pass saw all that was named in its time
 	for range maxPasses {
-		p := &pass{audit: a, claims: inspect.Claims{}, namedBy: map[string]subject{}, suspects: map[string]subject{}}
+		p := &pass{audit: a, expected: inspect.Expectations{}, namedBy: map[string]subject{}, suspects: map[string]subject{}}
 		err := p.judge(s, part(ctx, p))
 		if errors.Is(err, catalog.ErrCompacted) {
 			continue
@@ -62,7 +62,7 @@ func (a *audit) settle(ctx context.Context, s subject, part func(context.Context
 		if !unsettled || thorough && !p.blocked {
 			a.mu.Lock()
 			defer a.mu.Unlock()
-			for object := range p.claims {
+			for object := range p.expected {
 				a.named[object] = true
 			}
 			a.report.add(&p.tally)
@@ -104,17 +104,17 @@ func (p *pass) judgeLeaf(s subject, err error) error {
 	return nil
 }
 
-func (p *pass) claim(by subject, object string, c inspect.Claim) {
+func (p *pass) expect(by subject, object string, c inspect.Expectation) {
 	p.own.Lock()
 	defer p.own.Unlock()
-	p.claims.Add(object, c)
+	p.expected.Add(object, c)
 	p.namedBy[object] = by
 }
 
 // witness reports what a verifier sees under a subject.
 func (p *pass) witness(s subject) inspect.Witness {
 	return inspect.Witness{
-		Named: func(object string, c inspect.Claim) { p.claim(s, object, c) },
+		Named: func(object string, c inspect.Expectation) { p.expect(s, object, c) },
 		Wrong: func(format string, args ...any) { p.violate(s, format, args...) },
 	}
 }
@@ -125,9 +125,9 @@ func (p *pass) count(more Report) {
 	p.tally.add(&more)
 }
 
-// holdAgainstListing holds the claims against a listing of the folders that they are in.
+// holdAgainstListing checks the expected objects against a listing of their folders.
 func (p *pass) holdAgainstListing(ctx context.Context, folders ...string) error {
-	faults, err := p.claims.Against(ctx, p.Store, folders...)
+	faults, err := p.expected.Against(ctx, p.Store, folders...)
 	for object, fault := range faults {
 		err = errors.Join(err, p.judgeLeaf(p.namedBy[object], fault))
 	}

@@ -21,8 +21,8 @@ const (
 	scanWaitMs     = 5000
 
 	// A fetch that fails is tried again so often, and for so long.
-	leaderPause    = 250 * time.Millisecond
-	leaderPatience = 30 * time.Second
+	leaderPause   = 250 * time.Millisecond
+	leaderTimeout = 30 * time.Second
 
 	// earliestTimestamp asks ListOffsets for the log start.
 	earliestTimestamp = -2
@@ -160,7 +160,7 @@ func (s *side) first(ctx context.Context, p place, from int64) (*kgo.Record, err
 // fetch returns some committed events, and the offset to go on from. A consumer would not tell that offset.
 // It follows a leader that moves, since reading a whole cluster takes long enough for that.
 func (c *cursor) fetch(ctx context.Context) ([]*kgo.Record, int64, error) {
-	giveUp := time.Now().Add(leaderPatience)
+	giveUp := time.Now().Add(leaderTimeout)
 	for {
 		events, next, err := c.fetchFromLeader(ctx)
 		refusal, isRefused := errors.AsType[*kerr.Error](err)

@@ -164,7 +164,7 @@ func (im *schemaImporter) add(ctx context.Context, v schemaVersion) {
 		}
 	} else {
 		// A live one is registered again, which fails if its id has another schema here.
-		im.deleteTwins(ctx, v)
+		im.deleteDuplicates(ctx, v)
 		if _, err := im.to.RegisterSchema(ctx, v.Subject, v.Schema, v.ID, v.Version); err != nil {
 			im.fail(v, err)
 			return
@@ -194,8 +194,8 @@ func (im *schemaImporter) checkDeleted(ctx context.Context, v, here schemaVersio
 	return nil
 }
 
-// deleteTwins is for a schema that was deleted and registered again. While its earlier version is live, it gets no other.
-func (im *schemaImporter) deleteTwins(ctx context.Context, v schemaVersion) {
+// deleteDuplicates is for a schema that was deleted and registered again. While its earlier version is live, it gets no other.
+func (im *schemaImporter) deleteDuplicates(ctx context.Context, v schemaVersion) {
 	for _, earlier := range im.order {
 		if earlier.ID == v.ID && earlier.Subject == v.Subject {
 			im.followDeletion(ctx, earlier)

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// patience is how long one request is tried again, once any broker has answered.
-	patience  = 5 * time.Minute
+	// timeout is how long one request is tried again, once any broker has answered.
+	timeout   = 5 * time.Minute
 	pollEvery = 500 * time.Millisecond
 	// stalledAfter so long without progress, the status says what may be wrong.
 	stalledAfter = time.Minute
@@ -52,7 +52,7 @@ func (c *Client) setStatus(format string, args ...any) {
 // ask goes on with another broker if one fails. Every request may be repeated: a second order for the same offsets finds them gone.
 func (c *Client) ask(ctx context.Context, method, path string, body, reply any) error {
 	retry := backoff.Backoff{Min: 200 * time.Millisecond, Max: 5 * time.Second}
-	for deadline := time.Now().Add(patience); ; {
+	for deadline := time.Now().Add(timeout); ; {
 		err := c.askOnce(ctx, method, "/erasures/"+url.PathEscape(c.Topic)+path, body, reply)
 		refusal, refused := errors.AsType[*client.Refusal](err)
 		final := err == nil || refused && refusal.Status < http.StatusInternalServerError

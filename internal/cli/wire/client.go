@@ -60,15 +60,15 @@ func Ask[Reply kmsg.Response](ctx context.Context, c *Client, address string, re
 	return reply.(Reply), nil
 }
 
-// firstPatience is how long AskAny waits for the first broker.
-const firstPatience = time.Second
+// firstTimeout is how long AskAny waits for the first broker.
+const firstTimeout = time.Second
 
 // AskAny is Ask for a question that every broker can answer, and that does no harm if it is repeated.
-// It turns to another broker when one is silent, with twice the patience each time. Stock clients
+// It turns to another broker when one is silent, with twice the timeout each time. Stock clients
 // mostly avoid silent ones too, by asking where they have just been answered.
 func AskAny[Reply kmsg.Response](ctx context.Context, c *Client, request kmsg.Request) (Reply, error) {
-	for patience := firstPatience; patience < c.config.Timeout/2; patience *= 2 {
-		attempt, cancel := context.WithTimeout(ctx, patience)
+	for timeout := firstTimeout; timeout < c.config.Timeout/2; timeout *= 2 {
+		attempt, cancel := context.WithTimeout(ctx, timeout)
 		deadline, _ := attempt.Deadline()
 		reply, err := Ask[Reply](attempt, c, AnyBroker, request, 0)
 		cancel()

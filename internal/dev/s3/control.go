@@ -108,8 +108,8 @@ func (s *Server) SetMode(mode Mode) error {
 // send to it, but not those that other nodes pass on. The delay is as "200ms", or "0".
 func (s *Server) SetDelay(delay string) error {
 	d, err := time.ParseDuration(delay)
-	if err != nil || d < 0 || d > patience {
-		return fmt.Errorf("%q is not a delay from 0 to %v", delay, patience)
+	if err != nil || d < 0 || d > timeout {
+		return fmt.Errorf("%q is not a delay from 0 to %v", delay, timeout)
 	}
 	s.conditions.mu.Lock()
 	defer s.conditions.mu.Unlock()

@@ -65,7 +65,7 @@ func (k *keeper) run(ctx context.Context, complain func(error)) error {
 	}
 	if k.disk.witness.puts.Load() < remembered {
 		return fmt.Errorf("%s is an older copy of the disk of %v, and lacks objects that %s knows it to have confirmed; refusing to serve. "+
-			"Put its newest disk back or, only if the catalog was put back with it, stop all nodes and delete the .puts file beside each one's folder",
+			"Put its newest disk back or, only if the catalog was rolled back with it, stop all nodes and delete the .puts file beside each one's folder",
 			k.disk.dir, k.disk.witness.id, k.peer.url)
 	}
 	close(k.verified)

@@ -101,7 +101,7 @@ func (w *witness) open(dir string) error {
 	}
 	if w.puts.Load() < w.confirmed {
 		return fmt.Errorf("%s is an older copy of the disk of %v, and lacks objects that it has confirmed; refusing to serve. "+
-			"Put its newest disk back or, only if the catalog was put back with it, stop all nodes and delete %s and its like beside each one's folder", dir, w.id, path)
+			"Put its newest disk back or, only if the catalog was rolled back with it, stop all nodes and delete %s and its like beside each one's folder", dir, w.id, path)
 	}
 	if err := cmp.Or(os.WriteFile(counted, nil, 0o600), syncPath(filepath.Dir(counted))); err != nil {
 		return fmt.Errorf("%w: %w", errNoWitness, err)

@@ -56,17 +56,17 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	return awaitReady(ctx, chosen, false)
 }
 
-func awaitReady(ctx context.Context, processes []*process, impatient bool) error {
+func awaitReady(ctx context.Context, processes []*process, failFast bool) error {
 	for _, p := range processes {
 		var hopeless *process
 		remarkAt := time.Now().Add(slowStart)
 		err := poll(ctx, func() error {
-			if impatient && time.Now().After(remarkAt) {
+			if failFast && time.Now().After(remarkAt) {
 				remarkAt = time.Now().Add(slowStart)
 				p.log.Warn("node is not ready yet", "node", p.node.Name, "log", p.node.Log, "ends", p.node.LogTail(1))
 			}
 			for _, other := range processes {
-				if _, failures, _ := other.state(); impatient && failures >= maxStartFailures {
+				if _, failures, _ := other.state(); failFast && failures >= maxStartFailures {
 					hopeless = other
 					return nil
 				}

@@ -18,8 +18,8 @@ const (
 	lastFreePort  = 32000
 	blockPorts    = 200
 
-	// portPatience lets the nodes of a cluster that was just killed finish dying.
-	portPatience = 5 * time.Second
+	// portTimeout lets the nodes of a cluster that was just killed finish dying.
+	portTimeout = 5 * time.Second
 )
 
 // ReservePorts finds free ports for one cluster, and returns them as a
@@ -87,7 +87,7 @@ func (p *ports) take(usual int) int {
 // awaitFree fails if something else listens on one of the ports. Without this
 // check, another cluster's answers could pass for this one's readiness.
 func (p *ports) awaitFree(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, portPatience)
+	ctx, cancel := context.WithTimeout(ctx, portTimeout)
 	defer cancel()
 	for _, port := range p.taken {
 		if err := poll(ctx, func() error { return checkFree(port) }); err != nil {

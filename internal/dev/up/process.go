@@ -119,7 +119,7 @@ func (p *process) signal(sig os.Signal) error {
 
 // hold sends sig, and keeps the node down once it exits. It returns a function
 // that waits for that exit, and resorts to SIGKILL if it takes too long.
-func (p *process) hold(sig os.Signal, patience time.Duration) (wait func()) {
+func (p *process) hold(sig os.Signal, timeout time.Duration) (wait func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.held = true
@@ -130,8 +130,8 @@ func (p *process) hold(sig os.Signal, patience time.Duration) (wait func()) {
 	// Signals fail only if the process has exited already.
 	_ = running.Signal(sig)
 	_ = running.Signal(syscall.SIGCONT)
-	overdue := time.AfterFunc(patience, func() {
-		p.log.Warn("node did not stop in time; killing it", "node", p.node.Name, "waited", patience)
+	overdue := time.AfterFunc(timeout, func() {
+		p.log.Warn("node did not stop in time; killing it", "node", p.node.Name, "waited", timeout)
 		_ = running.Kill()
 	})
 	return func() {

@@ -2,7 +2,7 @@
 //
 // The Avro library does the validating, but it is stricter than Confluent's registry, and gives some fields
 // a default that they were not written with. So a Parser also builds the Types as they are written. From those
-// it mends, for the library, the mistakes that change no encoding. See journal/lenient-avro.md.
+// it fixes, for the library, the mistakes that change no encoding. See journal/lenient-avro.md.
 package avroschema
 
 import (
@@ -51,7 +51,7 @@ type field struct {
 	aliases    []string
 	typ        *Type
 	hasDefault bool   // even if it is no value of the type
-	source     object // from which mending may remove the default
+	source     object // from which a fix may remove the default
 }
 
 type object = map[string]any
@@ -90,11 +90,11 @@ func (p *Parser) Parse(text string) (*avro.Schema, *Type, error) {
 			delete(f.source, "default")
 		}
 	}
-	mended, err := json.Marshal(tree)
+	fixed, err := json.Marshal(tree)
 	if err != nil {
 		return nil, nil, err
 	}
-	parsed, err = p.cache.Parse(string(mended), LaxNames())
+	parsed, err = p.cache.Parse(string(fixed), LaxNames())
 	return parsed, t, err
 }
 

@@ -1,6 +1,6 @@
 // Package envelope gives stored bytes a kind, a version and a checksum, and
 // reads the varints inside them without trusting their lengths.
-// See docs/formats/envelope.md.
+// See docs/internals/formats/envelope.md.
 package envelope
 
 import (

@@ -17,14 +17,14 @@ func readByAlias(f *member, writer *version) (_ reading, found bool) {
 		// A field that the reader still has by its name is no rival.
 		rivals := slices.DeleteFunc(aliased, f.in.hasNamesake)
 		if len(rivals) > 0 {
-			return reading{doubtful: append(rivals, own)}, true
+			return reading{ambiguous: append(rivals, own)}, true
 		}
 		return reading{from: own}, true
 	}
 	if len(aliased) == 1 {
 		return reading{from: aliased[0]}, true
 	}
-	return reading{doubtful: aliased}, len(aliased) > 0
+	return reading{ambiguous: aliased}, len(aliased) > 0
 }
 
 // matchesIn returns the writer's member with f's name, and those with its aliases.

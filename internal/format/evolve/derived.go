@@ -8,7 +8,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
-// Table files have a layout's columns, but not its plans, Claims or Gains. So where a table's layout is
+// Table files have a layout's columns, but not its plans, NameBindings or Gains. So where a table's layout is
 // lost, and its files are newer than any copy, nothing tells whether their further columns are complete.
 
 // Derived returns the layout that such a table is to have under the given version. files has the version and

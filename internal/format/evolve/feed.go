@@ -12,9 +12,9 @@ import (
 
 // feedName has all versions fill the holder of g's name. The field's other columns get what
 // they can hold, since a streaming read that began under an earlier schema still goes by those.
-func (r *relater) feedName(g *group, claim shred.Claim) {
+func (r *relater) feedName(g *group, binding shred.NameBinding) {
 	donors := slices.DeleteFunc(slices.Clone(g.donors), func(s donor) bool { return s.stored.Column == 0 })
-	if holder := shred.TypedNode(r.tree, claim.Column); holder != nil {
+	if holder := shred.TypedNode(r.tree, binding.Column); holder != nil {
 		for i, s := range donors {
 			if s.in.language == shred.JSON && !s.lent {
 				donors[i].echo = r.echoInto(holder, s)
@@ -31,7 +31,7 @@ func (r *relater) feedName(g *group, claim shred.Claim) {
 	}
 
 	for _, id := range g.columns {
-		if id == claim.Column {
+		if id == binding.Column {
 			continue
 		}
 		natives := donorsIn(id, g.natives)
@@ -45,13 +45,13 @@ func (r *relater) feedName(g *group, claim shred.Claim) {
 		slices.SortStableFunc(fed, byDonorRank)
 		r.feed(r.tree.Node(id), fed, false)
 	}
-	r.feedFormerHolders(g, claim, donors)
+	r.feedFormerHolders(g, binding, donors)
 }
 
 // feedFormerHolders does the same for the columns that were made to take g's name, and have lost it.
-func (r *relater) feedFormerHolders(g *group, claim shred.Claim, donors []donor) {
+func (r *relater) feedFormerHolders(g *group, binding shred.NameBinding, donors []donor) {
 	for _, n := range g.parent.Children {
-		if !r.wasMadeFor(g, n.ID) || n.ID == claim.Column || slices.Contains(g.columns, n.ID) {
+		if !r.wasMadeFor(g, n.ID) || n.ID == binding.Column || slices.Contains(g.columns, n.ID) {
 			continue
 		}
 		var copies []donor

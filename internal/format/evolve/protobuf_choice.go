@@ -113,38 +113,38 @@ func (c choice) settle(plans, all []shred.Plan) []shred.Plan {
 	return append(now, last...)
 }
 
-// A claim is the first field that wants the column at some path.
-type claim struct {
+// A contender is the first field that wants the column at some path.
+type contender struct {
 	field     *shred.Field
-	under     map[string]*claim
+	under     map[string]*contender
 	contested bool // here or further down
 }
 
 // contestedMessages reports for each plan, by name, whether another wants one of its columns for something else.
 func contestedMessages(plans []shred.Plan) map[string]bool {
-	root := new(claim)
-	claims := make([][]*claim, len(plans))
+	root := new(contender)
+	contenders := make([][]*contender, len(plans))
 	for i, p := range plans {
-		claims[i] = root.addMembers(p.Root)
+		contenders[i] = root.addMembers(p.Root)
 	}
 	contested := map[string]bool{}
 	for i, p := range plans {
-		contested[p.Name] = len(plans) > 1 && slices.ContainsFunc(claims[i], func(c *claim) bool { return c.contested })
+		contested[p.Name] = len(plans) > 1 && slices.ContainsFunc(contenders[i], func(c *contender) bool { return c.contested })
 	}
 	return contested
 }
 
-// addMembers returns the claims on the columns of f's members.
-func (parent *claim) addMembers(f *shred.Field) (claims []*claim) {
+// addMembers returns the contenders for the columns of f's members.
+func (parent *contender) addMembers(f *shred.Field) (contenders []*contender) {
 	if parent.under == nil && len(f.Fields) > 0 {
-		parent.under = map[string]*claim{}
+		parent.under = map[string]*contender{}
 	}
 	for _, member := range f.Fields {
 		if member.Awkward != nil || len(member.Name) > shred.MaxNameBytes {
 			continue
 		}
 		name := column.FoldCase(member.Name)
-		c := cmp.Or(parent.under[name], &claim{field: member})
+		c := cmp.Or(parent.under[name], &contender{field: member})
 		parent.under[name] = c
 
 		first, next := c.field.ColumnType(), member.ColumnType()
@@ -153,7 +153,7 @@ func (parent *claim) addMembers(f *shred.Field) (claims []*claim) {
 		}
 		c.addMembers(member)
 		parent.contested = parent.contested || c.contested
-		claims = append(claims, c)
+		contenders = append(contenders, c)
 	}
-	return claims
+	return contenders
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Relate decides what each name shows in the rows of each plan: see resolve.go. It then picks the column that is
-// to have the name (claim.go), and describes how each plan fills that (feed.go).
+// to have the name (namebinding.go), and describes how each plan fills that (feed.go).
 //
 // Invariant: a row's cells follow from its bytes and the layout alone. Relate builds on none of its earlier
 // answers. Where they differ from the new ones, names wait until the rows have been shredded again: see changes.go.
@@ -29,7 +29,7 @@ const (
 	maxRelatedBytes = 16 << 20
 )
 
-// Relate returns l with the Fills and Claims that its plans call for. l is old, the table's stored layout, or
+// Relate returns l with the Fills and NameBindings that its plans call for. l is old, the table's stored layout, or
 // has been evolved from it. schemas are, by id, those of its plans, and the other versions of
 // the Protobuf ones: one without a plan may tell that a number was dropped.
 // The Fills are not packed, even if l's were.
@@ -80,7 +80,7 @@ func relate(old, l shred.Layout, schemas map[int]shred.Schema) (_ shred.Layout, 
 	r.layout.Lacking = shred.SortedSet(r.membersOf(r.lacking))
 	changed = slices.Concat(changed, changedFills(r.layout, old, len(old.Plans)), changedEchoes(r.layout, old), widenedCopies(old, r.tree), r.promoted)
 	r.noteGains(old, changed)
-	if !maps.Equal(r.layout.DoubtedUnits(), old.DoubtedUnits()) || r.layout.NamesMoreNumbers(old) {
+	if !maps.Equal(r.layout.AmbiguousUnits(), old.AmbiguousUnits()) || r.layout.NamesMoreNumbers(old) {
 		reread(&r.layout, l.Version)
 	}
 	r.layout.Related = len(l.Plans)
@@ -120,12 +120,12 @@ func mayHaveDrifted(l shred.Layout) (ids []int) {
 	return ids
 }
 
-// filledColumns returns those of old's columns that Fills fill, or that have a Claim in l.
+// filledColumns returns those of old's columns that Fills fill, or that have a NameBinding in l.
 func filledColumns(l shred.Layout, old shred.Layout) (ids []int) {
 	for _, f := range old.Fills {
 		ids = append(ids, f.Column)
 	}
-	for _, c := range l.Claims {
+	for _, c := range l.NameBindings {
 		ids = append(ids, c.Column)
 	}
 	// A Refill changed nothing for the columns up to its Complete, such as one that has been renamed since.
@@ -273,8 +273,8 @@ type relater struct {
 	history     *history
 	err         error
 
-	claimed map[shred.JSONMember]shred.Claim // the Claims so far, by their names in one case
-	paths   map[string]bool                  // as in a binder
+	bound   map[shred.JSONMember]shred.NameBinding // the NameBindings so far, by their names in one case
+	paths   map[string]bool                        // as in a binder
 	drifted map[int]bool
 	numbers map[int]bool // see onlyNumbers
 
@@ -309,13 +309,13 @@ type relater struct {
 func newRelater(old, l shred.Layout, tree *column.Tree, schemas map[int]shred.Schema) *relater {
 	r := &relater{
 		old: old, tree: tree, schemas: schemas, history: newHistory(l, slices.Collect(maps.Values(schemas))),
-		claimed: map[shred.JSONMember]shred.Claim{}, paths: map[string]bool{}, drifted: shred.SetOf(l.Drifted), numbers: onlyNumbers(l),
+		bound: map[shred.JSONMember]shred.NameBinding{}, paths: map[string]bool{}, drifted: shred.SetOf(l.Drifted), numbers: onlyNumbers(l),
 		unbranched: map[int]bool{}, lastJSON: shred.InferredPlan, families: map[shred.Type]map[int]bool{}, lowered: map[int][]occurrence{},
 		bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes, charged: map[int]bool{},
 		protobufSchemas: protobufHistory(schemas),
 	}
-	for _, c := range l.Claims {
-		r.claimed[shred.JSONMember{Parent: c.Parent, Name: column.FoldCase(c.Name)}] = c
+	for _, c := range l.NameBindings {
+		r.bound[shred.JSONMember{Parent: c.Parent, Name: column.FoldCase(c.Name)}] = c
 	}
 	shred.NotePaths(r.paths, l.Typed, "")
 	if len(l.Outlines) == 0 || shred.Unpack(l.Outlines, &r.outlines) != nil || r.outlines == nil {
@@ -331,7 +331,7 @@ func newRelater(old, l shred.Layout, tree *column.Tree, schemas map[int]shred.Sc
 	r.hasMuchText = avroBytes > outlinedFromBytes
 
 	l.Typed = column.Clone(l.Typed) // tree points into the original
-	l.Claims = nil
+	l.NameBindings = nil
 	l.Echoes = nil
 	r.layout = l
 	r.members = shred.NewJSONMembers(l)

@@ -37,7 +37,7 @@ type version struct {
 type member struct {
 	occurrence
 	in *version
-	// name is what queries call it, and key is that in one case. It has none if no Claim can be made for it.
+	// name is what queries call it, and key is that in one case. It has none if no NameBinding can be made for it.
 	name, key string
 
 	aliases     []string
@@ -51,7 +51,7 @@ type member struct {
 type reading struct {
 	from      *member // the writer's member
 	defaultOf *member
-	doubtful  []*member // the writer's members that it may be
+	ambiguous []*member // the writer's members that it may be
 }
 
 func (r *relater) newVersions(target *column.Node, parents []occurrence) (versions []*version) {
@@ -231,13 +231,13 @@ func readByNumber(f *member, writer *version) reading {
 	m := writer.byNumber[f.stored.Number]
 	switch {
 	case m != nil && m.stored.Implicit && (f.stored.Implicit || m.stored.Default != nil) && !bytes.Equal(m.stored.Default, f.stored.Default):
-		return reading{doubtful: []*member{m}} // no cell tells whether it was absent, and so has the other default, or none
+		return reading{ambiguous: []*member{m}} // no cell tells whether it was absent, and so has the other default, or none
 	case m != nil && m.lineage == f.lineage && m.unproven != f.unproven && m.stored.Name != f.stored.Name:
-		return reading{doubtful: []*member{m}}
+		return reading{ambiguous: []*member{m}}
 	case m != nil && (m.lineage == f.lineage || m.stored.Name == f.stored.Name || writer.lent):
 		return reading{from: m}
 	case m != nil && encodingOf(m.stored) == encodingOf(f.stored):
-		return reading{doubtful: []*member{m}} // a decoder would show one field as another
+		return reading{ambiguous: []*member{m}} // a decoder would show one field as another
 	case f.hasDefault():
 		return reading{defaultOf: f}
 	}
@@ -294,11 +294,11 @@ func (r *relater) readOtherFormat(f *member, writer *version) reading {
 	}
 	switch {
 	case own != nil && slices.ContainsFunc(others, isRival):
-		return reading{doubtful: append(others, own)} // each event may have either, or both
+		return reading{ambiguous: append(others, own)} // each event may have either, or both
 	case own != nil:
 		return reading{from: own}
 	case len(others) > 1 || len(others) == 1 && isInUse(others[0]):
-		return reading{doubtful: others}
+		return reading{ambiguous: others}
 	case len(others) == 1:
 		return reading{from: others[0]}
 	case r.givesOtherFormats(f):
@@ -327,7 +327,7 @@ func readBranch(f *member, writer *version) reading {
 	case 1:
 		return reading{from: taken[0]}
 	}
-	return reading{doubtful: taken} // a column can copy only one
+	return reading{ambiguous: taken} // a column can copy only one
 }
 
 // branchFor returns the branch of a union that its readers take a writer's branch for, or nil.
@@ -399,7 +399,7 @@ func (r *relater) resolve(g *group, versions []*version) {
 		r.addReading(g, writer, got, reader, isSucceeded)
 	}
 	r.addJSONDefault(g, readers, versions)
-	g.doubtTwoJSONNames()
+	g.withholdTwoJSONNames()
 }
 
 // maxFormerNames bounds the names of a field whose columns are still filled, since the Fills grow with the square of that.
@@ -449,7 +449,7 @@ func (r *relater) readAmong(readers []*member, writer *version, key string) (got
 	}
 
 	// JSON has no decoder to prefer.
-	isNull := got.from == nil && got.defaultOf == nil && got.doubtful == nil
+	isNull := got.from == nil && got.defaultOf == nil && got.ambiguous == nil
 	// A Protobuf zero is only for that format's readers.
 	isZero := got.defaultOf != nil && writer.language == shred.Protobuf && got.defaultOf.stored.Default == nil
 	if other != nil && (isNull || isZero && other.rank > own.rank || writer.language == shred.JSON) {
@@ -481,7 +481,7 @@ func (r *relater) successorIn(later *version, readers []*member, successors map[
 			}
 			got := r.read(m, f.in)
 			isReused := later.language == shred.Protobuf && later.family == f.family && (m.lineage != f.lineage || m.unproven == f.unproven)
-			isAmongSeveral := !isReused && slices.Contains(got.doubtful, f)
+			isAmongSeveral := !isReused && slices.Contains(got.ambiguous, f)
 			isTakenBack := slices.Contains(f.aliases, m.stored.Name) && r.schemaIDOf(f.plan) > r.schemaIDOf(later.plan)
 			if got.from == f || isAmongSeveral || isTakenBack {
 				found = m
@@ -493,7 +493,7 @@ func (r *relater) successorIn(later *version, readers []*member, successors map[
 }
 
 func (r *relater) addReading(g *group, writer *version, got reading, reader *member, isSucceeded bool) {
-	g.doubtful = append(g.doubtful, got.doubtful...)
+	g.ambiguous = append(g.ambiguous, got.ambiguous...)
 	if got.from != nil {
 		s := donor{occurrence: got.from.occurrence, in: writer}
 		if reader != nil && reader.family == writer.family && !isSucceeded {
@@ -544,8 +544,8 @@ func (r *relater) addJSONDefault(g *group, readers []*member, versions []*versio
 	}
 }
 
-// doubtTwoJSONNames withholds a name that JSON has had as two members, since any event may have both.
-func (g *group) doubtTwoJSONNames() {
+// withholdTwoJSONNames withholds a name that JSON has had as two members, since any event may have both.
+func (g *group) withholdTwoJSONNames() {
 	var first *member
 	for _, s := range g.donors {
 		m := s.in.byName[s.stored.Name]
@@ -554,7 +554,7 @@ func (g *group) doubtTwoJSONNames() {
 		case first == nil:
 			first = m
 		case m.key != first.key:
-			g.doubtful = append(g.doubtful, first, m)
+			g.ambiguous = append(g.ambiguous, first, m)
 		}
 	}
 }

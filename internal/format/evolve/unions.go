@@ -104,9 +104,9 @@ func (r *relater) lower(record, whole, branch occurrence) {
 	r.added = append(r.added, shred.Fill{Column: record.branch, Plans: []int{record.plan}, Branch: record.branch, Lowers: true})
 }
 
-// withholdUnlowered follows all Claims. A union that is shown as text is rendered from a row's own union, and a bare record has none.
+// withholdUnlowered follows all NameBindings. A union that is shown as text is rendered from a row's own union, and a bare record has none.
 func (r *relater) withholdUnlowered() {
-	for _, c := range r.layout.Claims {
+	for _, c := range r.layout.NameBindings {
 		holder := shred.TypedNode(r.tree, c.Column)
 		if len(r.lowered) > 0 && c.Parent == 0 && c.Name == shred.BareName && holder != nil && !holder.Nested() && !r.allFill(holder.ID) {
 			r.lacking = append(r.lacking, holder.ID)

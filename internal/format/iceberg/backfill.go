@@ -68,14 +68,14 @@ type Properties struct {
 	ErrorRows int64 `json:"tarn.rows-with-errors,string,omitempty"`
 	// Nested is Schema.NestedFileNames as a JSON object, or empty.
 	Nested string `json:"tarn.nested-file-names,omitempty"`
-	// CaseSensitive is for Flink, which takes a table's properties for the options of its scans. See hasTwinInLowerCase.
+	// CaseSensitive is for Flink, which takes a table's properties for the options of its scans. See hasDuplicateInLowerCase.
 	CaseSensitive bool `json:"case-sensitive,string,omitempty"`
 	History
 }
 
 func propertiesOf(s Schema) (p Properties) {
 	p.ErrorRows = s.ErrorRows
-	p.CaseSensitive = slices.ContainsFunc(s.Columns, hasTwinInLowerCase)
+	p.CaseSensitive = slices.ContainsFunc(s.Columns, hasDuplicateInLowerCase)
 	if !slices.ContainsFunc(s.Columns, func(c column.Column) bool { return c.ID == column.ExtraID }) {
 		return p
 	}

@@ -17,38 +17,38 @@ func (s Schema) Check() error {
 	if _, err := column.NewTree(s.Columns); err != nil {
 		return fmt.Errorf("%w: %v", ErrRefused, err)
 	}
-	if _, twins := column.Distinct(s.Columns); len(twins) > 0 {
-		return fmt.Errorf("%w: two columns are named %q", ErrRefused, twins[0])
+	if _, duplicates := column.Distinct(s.Columns); len(duplicates) > 0 {
+		return fmt.Errorf("%w: two columns are named %q", ErrRefused, duplicates[0])
 	}
 	return nil
 }
 
-// hasTwinInLowerCase reports whether Java's library cannot index the names under c without regard to case.
+// hasDuplicateInLowerCase reports whether Java's library cannot index the names under c without regard to case.
 // It also calls m.value.Key by the short name m.Key, which is then the same as m.key.
-func hasTwinInLowerCase(c column.Column) bool {
+func hasDuplicateInLowerCase(c column.Column) bool {
 	if c.Kind == column.List || c.Kind == column.Map {
 		for _, member := range c.Children[len(c.Children)-1].Children {
-			isTwin := func(own column.Column) bool {
+			isDuplicate := func(own column.Column) bool {
 				return member.Name != own.Name && column.FoldCase(member.Name) == own.Name
 			}
-			if slices.ContainsFunc(c.Children, isTwin) {
+			if slices.ContainsFunc(c.Children, isDuplicate) {
 				return true
 			}
 		}
 	}
-	return slices.ContainsFunc(c.Children, hasTwinInLowerCase)
+	return slices.ContainsFunc(c.Children, hasDuplicateInLowerCase)
 }
 
-// MendSchemas tells apart the columns to which an earlier release gave one name. Engines parse all of a table's
+// RepairSchemas tells apart the columns to which an earlier release gave one name. Engines parse all of a table's
 // schemas, so that of an old snapshot would keep them from the newest too. It does not change the slices that m had.
-func (m *Metadata) MendSchemas() error {
+func (m *Metadata) RepairSchemas() error {
 	m.Schemas = slices.Clone(m.Schemas)
 	for i, text := range m.Schemas {
 		s, err := decodeSchema(text)
 		if err != nil {
 			return err
 		}
-		if distinct, twins := column.Distinct(s.Columns); len(twins) > 0 {
+		if distinct, duplicates := column.Distinct(s.Columns); len(duplicates) > 0 {
 			m.Schemas[i] = Schema{ID: s.ID, Columns: distinct}.JSON()
 		}
 	}

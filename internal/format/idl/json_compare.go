@@ -21,15 +21,15 @@ var anything = &jsonSchema{}
 type jsonWalk struct {
 	steps int
 	work  int             // see maxJSONWork
-	open  map[string]bool // claims under way: a recursive schema meets them again
+	open  map[string]bool // goals under way: a recursive schema meets them again
 
 	sizes    map[*jsonSchema]int
 	patterns map[string]compiledPattern
 }
 
-// A claim is that the writer's values pass the reader. All of the writer's
+// A goal is to prove that the writer's values pass the reader. All of the writer's
 // schemas hold at once, so any one of them may prove a point.
-type claim struct {
+type goal struct {
 	path   string
 	reader *jsonSchema
 	writer []*jsonSchema
@@ -78,11 +78,11 @@ func (w *jsonWalk) compare(path string, reader *jsonSchema, writer ...*jsonSchem
 	for _, n := range all {
 		choices = append(choices, n.choices()...)
 	}
-	return w.eachAlternative(claim{path, reader, all}, choices)
+	return w.eachAlternative(goal{path, reader, all}, choices)
 }
 
-// eachAlternative checks the claim for every way of making the writer's choices.
-func (w *jsonWalk) eachAlternative(c claim, choices [][]*jsonSchema) (p problems) {
+// eachAlternative checks the goal for every way of making the writer's choices.
+func (w *jsonWalk) eachAlternative(c goal, choices [][]*jsonSchema) (p problems) {
 	w.steps++
 	if !w.spendOn(c.writer...) || slices.ContainsFunc(c.writer, func(n *jsonSchema) bool { return n.never }) {
 		return nil
@@ -107,9 +107,9 @@ func (w *jsonWalk) eachAlternative(c claim, choices [][]*jsonSchema) (p problems
 	return p
 }
 
-// accepts checks the claim for the writer's values of one type. within holds
+// accepts checks the goal for the writer's values of one type. within holds
 // the reader's branches that led here.
-func (w *jsonWalk) accepts(c claim, jsonType string, within []*jsonSchema) (p problems) {
+func (w *jsonWalk) accepts(c goal, jsonType string, within []*jsonSchema) (p problems) {
 	w.steps++
 	if !w.spend(len(within)/stepBytes) || slices.Contains(within, c.reader) {
 		return nil
@@ -119,10 +119,10 @@ func (w *jsonWalk) accepts(c claim, jsonType string, within []*jsonSchema) (p pr
 		if !w.spend(len(c.path)/stepBytes) || !w.spendOn(n) || !w.spendOn(c.writer...) {
 			return nil
 		}
-		p.join(w.keywords(claim{c.path, n, c.writer}, jsonType))
+		p.join(w.keywords(goal{c.path, n, c.writer}, jsonType))
 		for _, branches := range n.choices() {
 			if !slices.ContainsFunc(branches, func(branch *jsonSchema) bool {
-				return len(w.accepts(claim{c.path, branch, c.writer}, jsonType, within)) == 0
+				return len(w.accepts(goal{c.path, branch, c.writer}, jsonType, within)) == 0
 			}) {
 				p.add(c.path, "none of the reader's alternatives takes every %s of the writer", jsonType)
 			}

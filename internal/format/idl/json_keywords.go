@@ -12,7 +12,7 @@ import (
 var sizes = map[string]string{"string": "Length", "array": "Items", "object": "Properties"}
 
 // keywords checks the reader's own keywords against the writer's values of one type.
-func (w *jsonWalk) keywords(c claim, jsonType string) (p problems) {
+func (w *jsonWalk) keywords(c goal, jsonType string) (p problems) {
 	if c.reader.never {
 		return problems{c.path + ": the reader does not allow this, and the writer does"}
 	}
@@ -45,12 +45,12 @@ func (w *jsonWalk) keywords(c claim, jsonType string) (p problems) {
 	return p
 }
 
-func (c claim) anyWriter(proves func(*jsonSchema) bool) bool {
+func (c goal) anyWriter(proves func(*jsonSchema) bool) bool {
 	return slices.ContainsFunc(c.writer, proves)
 }
 
 // below collects one schema from each of the writer's that has it.
-func (c claim) below(find func(*jsonSchema) []*jsonSchema) (found []*jsonSchema) {
+func (c goal) below(find func(*jsonSchema) []*jsonSchema) (found []*jsonSchema) {
 	for _, n := range c.writer {
 		found = append(found, find(n)...)
 	}
@@ -58,7 +58,7 @@ func (c claim) below(find func(*jsonSchema) []*jsonSchema) (found []*jsonSchema)
 }
 
 // limit checks an upper limit, or a lower one if sign is -1.
-func (c claim) limit(p *problems, inclusive, exclusive string, sign float64) {
+func (c goal) limit(p *problems, inclusive, exclusive string, sign float64) {
 	bound := func(n *jsonSchema) float64 {
 		least := math.Inf(1)
 		if v, ok := number(n.keywords[inclusive]); ok {
@@ -79,7 +79,7 @@ func (c claim) limit(p *problems, inclusive, exclusive string, sign float64) {
 	}
 }
 
-func (c claim) numbers(p *problems, jsonType string) {
+func (c goal) numbers(p *problems, jsonType string) {
 	c.limit(p, "maximum", "exclusiveMaximum", 1)
 	c.limit(p, "minimum", "exclusiveMinimum", -1)
 	step, ok := number(c.reader.keywords["multipleOf"])
@@ -92,7 +92,7 @@ func (c claim) numbers(p *problems, jsonType string) {
 	}
 }
 
-func (w *jsonWalk) arrays(c claim) (p problems) {
+func (w *jsonWalk) arrays(c goal) (p problems) {
 	unique := func(n *jsonSchema) bool { return n.keywords["uniqueItems"] == true }
 	if unique(c.reader) && !c.anyWriter(unique) {
 		p.add(c.path, "the reader wants unique items and the writer does not")
@@ -119,7 +119,7 @@ func (n *jsonSchema) item(i int) *jsonSchema {
 	return cmp.Or(n.children["items"], n.children["additionalItems"])
 }
 
-func (w *jsonWalk) objects(c claim) (p problems) {
+func (w *jsonWalk) objects(c goal) (p problems) {
 	alwaysWritten := map[string]bool{}
 	for _, n := range c.writer {
 		for _, name := range n.texts("required") {
@@ -207,7 +207,7 @@ func (w *jsonWalk) surelyPassed(writer *jsonSchema, name string) []*jsonSchema {
 }
 
 // perhapsAsked returns all schemas that the reader may apply to a member of this name.
-func (w *jsonWalk) perhapsAsked(c claim, name string) []*jsonSchema {
+func (w *jsonWalk) perhapsAsked(c goal, name string) []*jsonSchema {
 	found, unsure := w.property(c.reader, name)
 	if len(found) == 0 {
 		found = append(found, c.reader.children["additionalProperties"])

@@ -11,7 +11,7 @@
 // object that it does not know, or drop a field when it rewrites a value.
 //
 // To change a format, write the new form and go on reading the old. If the newest
-// level has been released, add a level. See docs/formats/levels.md.
+// level has been released, add a level. See docs/internals/formats/levels.md.
 package level
 
 // A Level is a cluster's format level. It never falls.

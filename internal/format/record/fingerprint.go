@@ -4,7 +4,7 @@ import "github.com/zeebo/xxh3"
 
 // A Fingerprint is what is left of a batch once its events are gone, and all that says whose
 // they are. It is short because the catalog takes one for every batch, and a batch is often
-// one event. Zero is none. It is part of the format of entries: see docs/formats/entry.md.
+// one event. Zero is none. It is part of the format of entries: see docs/internals/formats/entry.md.
 type Fingerprint uint32
 
 // An Author stands for the user who sent a batch. It is zero where there are no users.

@@ -13,7 +13,7 @@ import (
 //   - The column is too coarse, as for nanoseconds, or has digits for a symbol that is not known yet: _kafka_extra has the exact value.
 //   - The cell is one reading of a value that breaks its schema, or that has two readings: the row has an error.
 //
-// The cell keeps its value in each case. See journal/bug-inexact-cells-pass-for-exact.md.
+// The cell keeps its value in each case. See journal/inexact-cells.md.
 
 // isFinerThanMicros reports whether a time that parseTime has read has more than its result: nanoseconds, or a leap second.
 func isFinerThanMicros(text []byte) bool {
@@ -65,7 +65,7 @@ func (s *Shredder) noteCoerced(f *field, value []byte) {
 	s.noteLack(f.path, jsonExpectations[f.Kind])
 }
 
-// noteLength doubts the value of a schema that is only bytes, if it begins with the length of its own rest.
+// noteLength flags the value of a schema that is only bytes, if it begins with the length of its own rest.
 // Most serializers write such a value bare, but some write Avro's length first.
 func (s *Shredder) noteLength(f *field) {
 	rest := s.in[s.at:]
@@ -118,19 +118,19 @@ func (w Wire) Factor() int64 {
 	return 1
 }
 
-// DoubtedUnits returns the columns that have plain numbers as times of one unit, though some version has another.
+// AmbiguousUnits returns the columns that have plain numbers as times of one unit, though some version has another.
 // That may be a correction or a real change, so those numbers have two readings. l's Fills must not be packed.
-func (l Layout) DoubtedUnits() map[int]bool {
-	doubted := map[int]bool{}
+func (l Layout) AmbiguousUnits() map[int]bool {
+	ambiguous := map[int]bool{}
 	for _, f := range l.Fills {
 		if f.Factor == 0 {
 			continue
 		}
 		for _, p := range l.Plans {
 			if own := FieldOf(p.Root, f.Column); own != nil && !own.isAlwaysNull() && own.Value().Wire.Factor() != f.Factor {
-				doubted[f.Column] = true
+				ambiguous[f.Column] = true
 			}
 		}
 	}
-	return doubted
+	return ambiguous
 }

@@ -58,7 +58,7 @@ func TestAValueSubjectTakesATypeThatIsNamedArray(t *testing.T) {
 }
 
 // An earlier release planned a use of the type "error" as a record without fields.
-func TestAnEarlierReleasesPlanForATypeThatIsNamedLikeAKeywordIsMended(t *testing.T) {
+func TestAnEarlierReleasesPlanForATypeThatIsNamedLikeAKeywordIsRepaired(t *testing.T) {
 	const order = `{"type":"record","name":"Order","fields":[
 		{"name":"a","type":{"type":"record","name":"error","fields":[{"name":"x","type":"int"}]}},{"name":"b","type":%s}]}`
 	old, err := evolve.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: 1, Text: fmt.Sprintf(order, `{"type":"record","name":"Empty","fields":[]}`)}})
@@ -73,7 +73,7 @@ func TestAnEarlierReleasesPlanForATypeThatIsNamedLikeAKeywordIsMended(t *testing
 	if shown, _ := l.Shown(shred.Naming{}); describe(shown) != "a struct<x int>, b struct<x int>" {
 		t.Errorf("after the backfill the table has %s", describe(shown))
 	}
-	if _, away := l.Shown(l.Naming(shred.Progress{Settled: old.Version})); len(away) != 2 {
-		t.Errorf("until then only %v are away", away)
+	if _, unavailable := l.Shown(l.Naming(shred.Progress{Settled: old.Version})); len(unavailable) != 2 {
+		t.Errorf("until then only %v are unavailable", unavailable)
 	}
 }

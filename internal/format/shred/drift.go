@@ -59,7 +59,7 @@ func unnamedColumns(l Layout, members *JSONMembers) map[int]bool {
 			}
 		}
 	}
-	for _, c := range l.Claims {
+	for _, c := range l.NameBindings {
 		delete(unnamed, c.Column)
 	}
 	return unnamed

@@ -341,7 +341,7 @@ func (s *Shredder) appendLeftover(dst []byte, p *place) []byte {
 	switch p.form {
 	case formValue, formMember:
 		dst = append(dst, s.asStrictJSON(p.text)...)
-		s.require(!mendSurrogates(dst[p.start:]))
+		s.require(!fixSurrogates(dst[p.start:]))
 	case formVarint:
 		n, _ := protowire.ConsumeVarint(p.text)
 		dst = strconv.AppendUint(dst, n, 10)
@@ -362,15 +362,15 @@ func (s *Shredder) appendLeftover(dst []byte, p *place) []byte {
 	return dst
 }
 
-// mendSurrogates replaces each half of a surrogate pair that stands alone in some
+// fixSurrogates replaces each half of a surrogate pair that stands alone in some
 // JSON, since DuckDB refuses such a text. It reports whether there was any.
-func mendSurrogates(text []byte) (mended bool) {
+func fixSurrogates(text []byte) (fixed bool) {
 	const escapeBytes = len(`\ufffd`)
 	var style escapes
 	for {
 		at := bytes.IndexByte(text, '\\')
 		if at < 0 {
-			return mended
+			return fixed
 		}
 		text = text[at:]
 		r := hexEscape(text, &style)
@@ -381,7 +381,7 @@ func mendSurrogates(text []byte) (mended bool) {
 			text = text[2*escapeBytes:]
 		default:
 			copy(text, `\ufffd`)
-			mended = true
+			fixed = true
 		}
 	}
 }

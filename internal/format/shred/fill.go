@@ -186,12 +186,12 @@ func isExactIn(kind column.Kind, n int64) bool {
 // A fill is a Fill tied to one Shredder. Plans share it.
 type fill struct {
 	*Fill
-	to, from *column.Node
-	branch   *column.Node
-	declared *field   // for a default
-	source   *field   // for a Cast
-	records  []*Field // of its plan
-	doubted  bool     // see DoubtedUnits
+	to, from  *column.Node
+	branch    *column.Node
+	declared  *field   // for a default
+	source    *field   // for a Cast
+	records   []*Field // of its plan
+	ambiguous bool     // see AmbiguousUnits
 }
 
 // A completion is all the fills of one plan.
@@ -205,7 +205,7 @@ type completion struct {
 func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	completions := make([]completion, len(l.Plans))
 	known := make([]Origins, len(l.Plans))
-	doubted := l.DoubtedUnits()
+	ambiguous := l.AmbiguousUnits()
 	lifts := map[int][]*fill{} // by plan; they come last, since any other may complete their branch
 	for i := range l.Fills {
 		f := &fill{Fill: &l.Fills[i], to: TypedNode(s.tree, l.Fills[i].Column), from: TypedNode(s.tree, l.Fills[i].From)}
@@ -229,7 +229,7 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 				}
 			case f.from != nil && f.Cast:
 				cast := *f
-				cast.doubted = f.Factor != 0 && doubted[f.Column]
+				cast.ambiguous = f.Factor != 0 && ambiguous[f.Column]
 				cast.source = findIn(f.from, roots[p:p+1], roots)
 				if cast.source != nil && f.castsSoundly() && known[p].AdmitCast(f.to, f.from) {
 					completions[p].add(&cast)
@@ -379,7 +379,7 @@ func (s *Shredder) complete(c completion) {
 			if !heldAll && f.Exact {
 				s.sighted.addOutgrown(f.to.ID)
 			}
-			if v := &s.vectors[f.to.Lo]; f.doubted && v.Values() > lastRow(v).Value {
+			if v := &s.vectors[f.to.Lo]; f.ambiguous && v.Values() > lastRow(v).Value {
 				s.noteLack(f.source.path, "it has no unit, and other versions give it different ones")
 			}
 		}

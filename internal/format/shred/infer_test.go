@@ -118,7 +118,7 @@ func TestInferredRows(t *testing.T) {
 		{"a round amount", `{"total":-10000000000000000000000000}`, "typed", row{"total": -1e25, extra: `{"total":-10000000000000000000000000}`}},
 		{"a round amount that a double keeps", `{"total":10000000000000000000000}`, "typed", row{"total": 1e22, extra: nil}},
 		{"mixed types", `{"id":1.5,"city":7,"total":1}`, "id: not a 64-bit integer", row{"total": 1.0, "city": "7", extra: `{"id":1.5}`}},
-		{"a twin", `{"City":"x"}`, "typed", row{"city": nil, extra: `{"City":"x"}`}},
+		{"a duplicate", `{"City":"x"}`, "typed", row{"city": nil, extra: `{"City":"x"}`}},
 		{"not an object", `[1]`, "raw", nil},
 		{"not JSON", "\xff", "raw", nil},
 		{"broken", `{"id":1,`, shred.NotJSON, row{"id": int64(1)}},

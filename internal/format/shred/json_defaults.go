@@ -53,8 +53,8 @@ func (s *Shredder) compileJSONDefault(l Layout, stored *Fill, roots []*field) (d
 		return d, false
 	}
 	d = jsonDefault{fill: &fill{Fill: stored, to: to}, name: to.Name}
-	if i := slices.IndexFunc(l.Claims, func(c Claim) bool { return c.Column == to.ID }); i >= 0 {
-		d.name = l.Claims[i].Name
+	if i := slices.IndexFunc(l.NameBindings, func(c NameBinding) bool { return c.Column == to.ID }); i >= 0 {
+		d.name = l.NameBindings[i].Name
 	}
 	s.compileDefault(d.fill, l, roots)
 	return d, d.declared != nil

@@ -4,7 +4,7 @@
 // A Shredder follows a Layout: columns, and a plan for each schema. Package evolve makes
 // those from schemas, and package infer from a Survey of JSON that has none. A shape is a small
 // program over the columns, so a Renderer needs no schema at all. See docs/use/schemas.md for
-// the types and docs/formats/shape.md for the shapes.
+// the types and docs/internals/formats/shape.md for the shapes.
 package shred
 
 import (
@@ -69,8 +69,8 @@ type Layout struct {
 	Edition int `json:"edition,omitempty"`
 
 	// These decide the names that engines see: see names.go.
-	Claims []Claim `json:"claims,omitempty"`
-	Gains  []Gain  `json:"gains,omitempty"` // by their Version
+	NameBindings []NameBinding `json:"claims,omitempty"`
+	Gains        []Gain        `json:"gains,omitempty"` // by their Version
 	// Leftovers decide which Gain a new column gets: see leftovers.go.
 	Leftovers Leftovers `json:"leftovers,omitzero"`
 	// Lacking are the columns that some plan should fill, and no Fill says how.

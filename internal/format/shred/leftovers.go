@@ -14,7 +14,7 @@ import (
 // Invariant: a layout notes a member in its Leftovers before any file is stored that has the member in no column.
 //
 // Letting every new column wait for all rows with leftovers is simpler. But one "tags": [] in a table
-// would then keep each new field's name away for a whole backfill. See journal/bug-a-name-before-its-values.md.
+// would then keep each new field's name unavailable for a whole backfill. See journal/names-and-leftovers.md.
 
 // Leftovers tells what rows may hold, without an error, that a later column could show.
 // The zero Leftovers of a table with plain JSON assumes the worst.

@@ -18,17 +18,17 @@ import (
 // Leaving each name on its first column is simpler, but after a change from integer to number
 // sum(price) of 5 and 5.5 is then 5. See journal/column-names.md.
 
-// A Claim tells which column is to have the name of a field that has several, or whose column
-// has another name in the files. See evolve/claim.go.
-type Claim struct {
+// A NameBinding tells which column is to have the name of a field that has several, or whose column
+// has another name in the files. See evolve/namebinding.go.
+type NameBinding struct {
 	Parent int    `json:"parent,omitempty"` // the id of the struct, or 0
 	Name   string `json:"name"`
 	// Column has every value once its Gain is done. It is 0 if no type can hold them all.
 	Column int `json:"column,omitempty"`
 
 	// If either of these is set, no column gets the name. RenamedTo is what later versions call the field.
-	RenamedTo string `json:"renamed_to,omitempty"`
-	Doubt     doubt  `json:"doubt,omitempty"`
+	RenamedTo string    `json:"renamed_to,omitempty"`
+	Ambiguity ambiguity `json:"doubt,omitempty"`
 	// Parts are the columns that have the field's values, if none gets its name.
 	Parts []int `json:"parts,omitempty"`
 
@@ -38,19 +38,19 @@ type Claim struct {
 	Since int `json:"since,omitempty"`
 }
 
-// A doubt is why no decoder defines what a name is to show. The numbers are stored.
-type doubt uint8
+// An ambiguity is why no decoder defines what a name is to show. The numbers are stored.
+type ambiguity uint8
 
 const (
-	NoDoubt     doubt = iota
-	DoubtField        // some rows have a member that may be the field, or may not
-	DoubtType         // it is no text, and only text holds all that it has been
-	DoubtBranch       // it is a union, with no branch for a type that it has had
-	DoubtJSON         // some JSON has it, and only another format declares it
+	Unambiguous     ambiguity = iota
+	AmbiguousField            // some rows have a member that may be the field, or may not
+	AmbiguousType             // it is no text, and only text holds all that it has been
+	AmbiguousBranch           // it is a union, with no branch for a type that it has had
+	AmbiguousJSON             // some JSON has it, and only another format declares it
 )
 
-// IsWithheld reports whether c's name is away whatever the table's rows are.
-func (c Claim) IsWithheld() bool { return c.RenamedTo != "" || c.Doubt != NoDoubt }
+// IsWithheld reports whether c's name is unavailable whatever the table's rows are.
+func (c NameBinding) IsWithheld() bool { return c.RenamedTo != "" || c.Ambiguity != Unambiguous }
 
 // A Gain lists columns that may lack values in rows which were last shredded before the Layout of some version.
 type Gain struct {
@@ -62,7 +62,7 @@ type Gain struct {
 type Progress struct {
 	// Settled is the newest version of which no row has anything left to gain.
 	Settled int
-	// Outgrown is the Since of the newest Claim whose Was has lost its name: see Layout.Outgrown.
+	// Outgrown is the Since of the newest NameBinding whose Was has lost its name: see Layout.Outgrown.
 	Outgrown int
 }
 
@@ -70,33 +70,33 @@ type Progress struct {
 type Naming struct {
 	// Pending counts the last Gains, which are not done.
 	Pending int
-	// Keeps says that each Claim among those leaves its name on its Was.
+	// Keeps says that each NameBinding among those leaves its name on its Was.
 	Keeps bool
 }
 
-// An Absence is a field's name that no column has.
-type Absence struct {
+// An UnavailableName is a field's name that no column has.
+type UnavailableName struct {
 	Name   string // with those of the structs around it, and dots between
 	Reason string
 }
 
-// The reasons for an Absence.
+// The reasons for an UnavailableName.
 const (
-	reasonBackfill = "older rows are being backfilled, and the name returns when that is done"
-	reasonNoType   = "no one type holds all its values, or they are in different units"
-	reasonNoRoom   = "the table cannot fill it in for other versions of the schema"
-	reasonRenamed  = "the field has been renamed %s, which has its values"
-	reasonField    = "the schemas do not tell which field of older rows it is"
-	reasonType     = "its type does not hold all the values that it has had, and text does"
-	reasonBranch   = "its union has no branch for a type that it has had"
-	reasonJSON     = "some JSON values have it, and no JSON Schema of the topic declares it"
-	reasonTwin     = "engines cannot tell it from another field's name, so its column has its id after it"
+	reasonBackfill  = "older rows are being backfilled, and the name returns when that is done"
+	reasonNoType    = "no one type holds all its values, or they are in different units"
+	reasonNoRoom    = "the table cannot fill it in for other versions of the schema"
+	reasonRenamed   = "the field has been renamed %s, which has its values"
+	reasonField     = "the schemas do not tell which field of older rows it is"
+	reasonType      = "its type does not hold all the values that it has had, and text does"
+	reasonBranch    = "its union has no branch for a type that it has had"
+	reasonJSON      = "some JSON values have it, and no JSON Schema of the topic declares it"
+	reasonDuplicate = "engines cannot tell it from another field's name, so its column has its id after it"
 )
 
 // Outgrown returns p.Outgrown for a table that gains files with the given statistics.
 func (l Layout) Outgrown(p Progress, added [][]column.Stats) int {
 	outgrown := p.Outgrown
-	for _, c := range l.Claims {
+	for _, c := range l.NameBindings {
 		if c.Was == 0 || c.Since <= outgrown {
 			continue
 		}
@@ -117,7 +117,7 @@ func (l Layout) Naming(p Progress) Naming {
 			n.Pending++
 		}
 	}
-	for _, c := range l.Claims {
+	for _, c := range l.NameBindings {
 		if c.Was == 0 || c.Since <= p.Settled {
 			continue
 		}
@@ -129,24 +129,24 @@ func (l Layout) Naming(p Progress) Naming {
 	return n
 }
 
-// Shown returns l's typed columns under the names that engines are to see, and the names that are away.
-func (l Layout) Shown(n Naming) ([]column.Column, []Absence) {
-	v := &view{keeps: n.Keeps, claims: map[int][]Claim{}, pending: map[int]int{}, lacking: SetOf(l.Lacking), retired: SetOf(l.Retired), paths: map[string]bool{}}
+// Shown returns l's typed columns under the names that engines are to see, and the names that are unavailable.
+func (l Layout) Shown(n Naming) ([]column.Column, []UnavailableName) {
+	v := &view{keeps: n.Keeps, bindings: map[int][]NameBinding{}, pending: map[int]int{}, lacking: SetOf(l.Lacking), retired: SetOf(l.Retired), paths: map[string]bool{}}
 	for _, g := range l.Gains[max(len(l.Gains)-n.Pending, 0):] {
 		for _, id := range g.Columns {
 			v.pending[id] = g.Version
 		}
 	}
-	for _, c := range l.Claims {
-		v.claims[c.Parent] = append(v.claims[c.Parent], c)
+	for _, c := range l.NameBindings {
+		v.bindings[c.Parent] = append(v.bindings[c.Parent], c)
 	}
 	NotePaths(v.paths, l.Typed, "")
 	// A struct that takes another name brings its members along, and "a.b" may be a field's name too.
 	shown, renamed := column.Distinct(v.members(l.Typed, 0, ""))
 	for _, name := range renamed {
-		v.away = append(v.away, Absence{name, reasonTwin})
+		v.unavailable = append(v.unavailable, UnavailableName{name, reasonDuplicate})
 	}
-	return shown, v.away
+	return shown, v.unavailable
 }
 
 // NestedFileNames is for an engine that goes by the files' names within a list or map that lies directly in another.
@@ -177,7 +177,7 @@ func (l Layout) NestedFileNames(shown []column.Column) map[int]string {
 // nestedName is NestedFileNames for one member of a shown struct, whose members in the files are given.
 func (l Layout) nestedName(parent column.Column, stored []column.Column, member column.Column) string {
 	isUsable := func(c column.Column) bool {
-		return l.holdsClaim(c) && !l.isClaimed(parent.ID, withID(stored, c.ID).Name)
+		return l.holdsBoundName(c) && !l.isNameBound(parent.ID, withID(stored, c.ID).Name)
 	}
 	name := withID(stored, member.ID).Name
 	switch {
@@ -193,22 +193,22 @@ func withID(columns []column.Column, id int) column.Column {
 	return columns[slices.IndexFunc(columns, func(c column.Column) bool { return c.ID == id })]
 }
 
-func (l Layout) holdsClaim(shown column.Column) bool {
-	return slices.ContainsFunc(l.Claims, func(c Claim) bool { return c.Column == shown.ID && c.Name == shown.Name })
+func (l Layout) holdsBoundName(shown column.Column) bool {
+	return slices.ContainsFunc(l.NameBindings, func(c NameBinding) bool { return c.Column == shown.ID && c.Name == shown.Name })
 }
 
-func (l Layout) isClaimed(parentID int, name string) bool {
-	return slices.ContainsFunc(l.Claims, func(c Claim) bool { return c.Parent == parentID && c.Name == name })
+func (l Layout) isNameBound(parentID int, name string) bool {
+	return slices.ContainsFunc(l.NameBindings, func(c NameBinding) bool { return c.Parent == parentID && c.Name == name })
 }
 
 // A view holds the state of one Shown.
 type view struct {
 	keeps            bool
-	claims           map[int][]Claim // by Parent
-	pending          map[int]int     // the version of each column's Gain, if that is not done
+	bindings         map[int][]NameBinding // by Parent
+	pending          map[int]int           // the version of each column's Gain, if that is not done
 	lacking, retired map[int]bool
 	paths            map[string]bool // that are in use, as in a binder
-	away             []Absence
+	unavailable      []UnavailableName
 }
 
 // flaw returns why a column cannot have a field's name, or "".
@@ -227,37 +227,37 @@ func (v *view) flaw(id int) string {
 // members names the columns of one struct.
 func (v *view) members(columns []column.Column, parentID int, path string) (shown []column.Column) {
 	names := map[int]string{}
-	claimed := map[string]int{} // by the name in one case: the column that has it, or 0
+	bound := map[string]int{} // by the name in one case: the column that has it, or 0
 	// The struct may be shown under another name than it has in the files, so its members' paths are noted again.
 	for _, c := range columns {
-		isFree := slices.ContainsFunc(v.claims[parentID], func(claim Claim) bool { return claim.Column == c.ID && !claim.IsWithheld() })
+		isFree := slices.ContainsFunc(v.bindings[parentID], func(binding NameBinding) bool { return binding.Column == c.ID && !binding.IsWithheld() })
 		v.paths[column.FoldCase(dotted(path, c.Name))] = !isFree
 	}
-	for _, c := range v.claims[parentID] {
+	for _, c := range v.bindings[parentID] {
 		v.paths[column.FoldCase(dotted(path, c.Name))] = true
 	}
-	parts := map[int][]int{} // the columns with the values of each Absence, by its index
-	for _, c := range v.claims[parentID] {
-		claimed[column.FoldCase(c.Name)] = v.grant(c, names, path)
-		if claimed[column.FoldCase(c.Name)] == 0 {
-			parts[len(v.away)-1] = c.Parts
+	parts := map[int][]int{} // the columns with the values of each UnavailableName, by its index
+	for _, c := range v.bindings[parentID] {
+		bound[column.FoldCase(c.Name)] = v.grant(c, names, path)
+		if bound[column.FoldCase(c.Name)] == 0 {
+			parts[len(v.unavailable)-1] = c.Parts
 		}
 	}
 
 	for _, c := range columns {
-		_, isClaimed := claimed[column.FoldCase(c.Name)]
+		_, isNameBound := bound[column.FoldCase(c.Name)]
 		switch {
 		case names[c.ID] != "":
 			c.Name = names[c.ID]
 		case v.retired[c.ID]:
 			continue
-		case isClaimed:
+		case isNameBound:
 			c.Name = v.makeUp(path, c.Name+"_"+string(c.Kind))
 		case v.flaw(c.ID) != "":
 			if v.lacking[c.ID] {
-				parts[len(v.away)] = []int{c.ID}
+				parts[len(v.unavailable)] = []int{c.ID}
 			}
-			v.away = append(v.away, Absence{dotted(path, c.Name), v.flaw(c.ID)})
+			v.unavailable = append(v.unavailable, UnavailableName{dotted(path, c.Name), v.flaw(c.ID)})
 			c.Name = v.makeUp(path, c.Name+column.IncompleteSuffix)
 		}
 		if parentID == 0 {
@@ -266,7 +266,7 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 		shown = append(shown, v.within(c, dotted(path, c.Name)))
 	}
 	for i, ids := range parts {
-		v.away[i].Reason += whereToLook(shown, ids, path)
+		v.unavailable[i].Reason += whereToLook(shown, ids, path)
 	}
 	if len(shown) == 0 && parentID != 0 { // a struct needs a member, even if all have been retired
 		return columns
@@ -274,7 +274,7 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 
 	// A name that has moved keeps its place among the others.
 	for _, c := range columns {
-		holder := claimed[column.FoldCase(c.Name)]
+		holder := bound[column.FoldCase(c.Name)]
 		from := slices.IndexFunc(shown, func(s column.Column) bool { return s.ID == holder })
 		to := slices.IndexFunc(shown, func(s column.Column) bool { return s.ID >= c.ID })
 		if holder != 0 && to >= 0 && from > to {
@@ -300,22 +300,22 @@ func whereToLook(shown []column.Column, ids []int, path string) string {
 }
 
 // reason returns why c IsWithheld.
-func (c Claim) reason(path string) string {
+func (c NameBinding) reason(path string) string {
 	switch {
 	case c.RenamedTo != "":
 		return fmt.Sprintf(reasonRenamed, dotted(path, c.RenamedTo))
-	case c.Doubt == DoubtType:
+	case c.Ambiguity == AmbiguousType:
 		return reasonType
-	case c.Doubt == DoubtBranch:
+	case c.Ambiguity == AmbiguousBranch:
 		return reasonBranch
-	case c.Doubt == DoubtJSON:
+	case c.Ambiguity == AmbiguousJSON:
 		return reasonJSON
 	}
 	return reasonField
 }
 
-// grant adds a Claim's columns to names, and returns the one that has its name, or 0.
-func (v *view) grant(c Claim, names map[int]string, path string) (holder int) {
+// grant adds a NameBinding's columns to names, and returns the one that has its name, or 0.
+func (v *view) grant(c NameBinding, names map[int]string, path string) (holder int) {
 	flaw := v.flaw(c.Column)
 	if flaw == "" && !c.IsWithheld() {
 		names[c.Column] = c.Name
@@ -331,7 +331,7 @@ func (v *view) grant(c Claim, names map[int]string, path string) (holder int) {
 		names[c.Was] = c.Name
 		return c.Was
 	}
-	v.away = append(v.away, Absence{dotted(path, c.Name), flaw})
+	v.unavailable = append(v.unavailable, UnavailableName{dotted(path, c.Name), flaw})
 	return 0
 }
 

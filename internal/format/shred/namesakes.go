@@ -32,7 +32,7 @@ func (s *Shredder) namesakeIn(f *field, name []byte, instance uint64) *field {
 
 // madeUpNames returns, by id, the names under which columns are shown that have given up their own.
 func (l Layout) madeUpNames(tree *column.Tree) map[int]string {
-	if len(l.Claims) == 0 {
+	if len(l.NameBindings) == 0 {
 		return nil
 	}
 	names := map[int]string{}
@@ -47,7 +47,7 @@ func (l Layout) madeUpNames(tree *column.Tree) map[int]string {
 	}
 	shown, _ := l.Shown(Naming{})
 	visit(shown)
-	for _, c := range l.Claims {
+	for _, c := range l.NameBindings {
 		delete(names, c.Column)
 	}
 	return names

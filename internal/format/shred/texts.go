@@ -152,10 +152,10 @@ func (v *TextSurvey) IsJSON() map[int]bool {
 	return isJSON
 }
 
-// Doubts reports whether further rows could matter: two of columns may be
+// IsUndecided reports whether further rows could matter: two of columns may be
 // one field's text and JSON text, and the rows so far leave one of them open.
 // Or a column's name may be made up, and no row has used it.
-func (v *TextSurvey) Doubts(columns []column.Column) bool {
+func (v *TextSurvey) IsUndecided(columns []column.Column) bool {
 	return hasUntoldPair(columns, v.IsJSON()) || v.missesMadeUp(columns)
 }
 

@@ -29,7 +29,7 @@ func TestAnIntegerThatALaterTypeRoundsIsInExtra(t *testing.T) {
 	newNamedTable(t, avroField("cents", `"int"`)).fold(firstVersionsLong(1<<24+1), firstVersionsLong(1<<24)).
 		register(avroField("cents", `"float"`)).backfill().wantExtras(1)
 	newNamedTable(t, protobufVersion("int64 id = 1;")).fold(string(binary.AppendUvarint([]byte{1, 0, 8}, 1<<60+1)), "\x01\x00\x08\x01").
-		register(protobufVersion("double id = 1;")).backfill().want("id", "away").
+		register(protobufVersion("double id = 1;")).backfill().want("id", "unavailable").
 		want("id_string", "string: 1152921504606846977 1") // no decoder rounds these
 }
 
@@ -46,7 +46,7 @@ func TestALongThatBecomesATimeIsInItsNewestUnitAndHasAnErrorIfThatChanges(t *tes
 
 func TestAValueThatItsSchemaAllowsHasNoErrorInAGuessedColumn(t *testing.T) {
 	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("zip", `{"type":"integer"}`)).fold(`{"zip":150}`).
-		backfill().want("zip", "away").want("zip_string", "string: 0150 150")
+		backfill().want("zip", "unavailable").want("zip_string", "string: 0150 150")
 	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("other", `{"type":"integer"}`)).fold(`{"zip":150}`).want("zip", "string: 0150 150")
 	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("zip", `{}`)).fold(`{"zip":150}`).want("zip", "string: 0150 150")
 	newNamedTable(t).fold(`{"zip":"0150"}`).register(jsonField("zip", `{"type":"string"}`)).fold(`{"zip":150}`).want("zip", "string: 0150 150!")

@@ -148,13 +148,13 @@ func TestACarriedSchemaMayChange(t *testing.T) {
 		{connectDecimal(10, 2), `"BOI="`, connectDecimal(10, 4), `"BOI="`, "decimal(12, 4): 125000 1250 125000"},
 		{connectDecimal(10, 2), `"BOI="`, variableScale, `{"scale":1,"value":"BOI="}`, "string: 12.50 125.0 12.50"},
 		{connectDecimal(10, 2), `"BOI="`, connectType("string"), `"BOI="`, "string: 12.50 BOI= 12.50"},
-		{connectType("string"), `"BOI="`, connectDecimal(10, 2), `"BOI="`, "away"},
+		{connectType("string"), `"BOI="`, connectDecimal(10, 2), `"BOI="`, "unavailable"},
 		{connectType("int16"), `7`, connectType("int64"), `8`, "long: 7 8 7"},
 		{connectType("int32"), `7`, connectType("double"), `5.5`, "double: 7 5.5 7"},
 		{connectType("int32"), `7`, debeziumTime("int32", "Date"), `7`, "string: 7 1970-01-08 7"},
 		{debeziumTime("int64", "Timestamp"), `7`, debeziumTime("int64", "MicroTimestamp"), `7`, "timestamp: 7000 7 7000"},
 		{debeziumTime("int32", "Time"), `7`, debeziumTime("int64", "MicroTime"), `7`, "string: 00:00:00.007000 00:00:00.000007 00:00:00.007000"},
-		{debeziumTime("int64", "MicroDuration"), `7`, debeziumTime("int64", "NanoDuration"), `7`, "away"},
+		{debeziumTime("int64", "MicroDuration"), `7`, debeziumTime("int64", "NanoDuration"), `7`, "unavailable"},
 	} {
 		t.Run(c.first+" to "+c.second, func(t *testing.T) {
 			older, newer := carrying(c.first, c.older), carrying(c.second, c.newer)
@@ -164,7 +164,7 @@ func TestACarriedSchemaMayChange(t *testing.T) {
 	}
 
 	// Until older rows have caught up, the name is on no column.
-	newNamedTable(t).fold(carrying(connectDecimal(10, 2), `"BOI="`)).fold(carrying(connectDecimal(10, 4), `"AQ=="`)).want("payload.n", "away")
+	newNamedTable(t).fold(carrying(connectDecimal(10, 2), `"BOI="`)).fold(carrying(connectDecimal(10, 4), `"AQ=="`)).want("payload.n", "unavailable")
 	// A query cannot tell these names apart.
 	newNamedTable(t).fold(carrying(connectType("int32"), "1")).fold(enveloped(`{"type":"int32","field":"N"}`, `{"N":2}`)).want("payload.n", "int: 1 2")
 }

@@ -12,7 +12,7 @@ func TestAMemberThatHadNoTypeWaitsForItsOlderRows(t *testing.T) {
 		{"at", `{"id":1,"at":{"x":null}}`, `{"at":{"x":1}}`},
 		{"at.tags", `{"at":{"x":1,"tags":[null]}}`, `{"at":{"tags":[1]}}`},
 	} {
-		newNamedTable(t).fold(c.older).fold(`{"tip":1}`).want("tip", "double: null 1").fold(c.newer).want(c.name, "away")
+		newNamedTable(t).fold(c.older).fold(`{"tip":1}`).want("tip", "double: null 1").fold(c.newer).want(c.name, "unavailable")
 	}
 }
 
@@ -23,7 +23,7 @@ func TestAKeyOfAFloodWaitsForItsOlderRow(t *testing.T) {
 			flood = append(flood, fmt.Sprintf(`{"at":{"x":1,"k%d":1}}`, i))
 		}
 		x := newNamedTable(t).fold(`{"at":{"x":1}}`).fold(flood...)
-		x.fold(`{"at":{"k7":1}}`).want("at.k7", "away")
+		x.fold(`{"at":{"k7":1}}`).want("at.k7", "unavailable")
 	}
 }
 

@@ -17,7 +17,7 @@ func TestOnlyAnAbsentJSONMemberGetsAnAvroDefault(t *testing.T) {
 		{`[1.5]`, `{"type":"array","items":"int"},"default":[1,2]`, "list: 1.5 null 1,2"},
 	} {
 		newNamedTable(t).fold(`{"a":1,"v":`+c.present+`}`, `{"a":2,"v":null}`, `{"a":3}`).
-			register(avroField("v", c.declared)).want("v", "away").backfill().want("v", c.want).want("a", "double: 1 2 3")
+			register(avroField("v", c.declared)).want("v", "unavailable").backfill().want("v", c.want).want("a", "double: 1 2 3")
 	}
 
 	item := avroRecord("Item", `{"name":"n","type":"double"},{"name":"at","type":{"type":"long","logicalType":"timestamp-millis"},"default":5}`)
@@ -37,20 +37,20 @@ func TestRowsOfAnotherFormatGetOnlyDeclaredDefaults(t *testing.T) {
 func TestARenamedMemberOfARenamedStructReachesRowsOfJSON(t *testing.T) {
 	place := avroRecord("Place", `{"name":"city","type":"string","aliases":["town"]},{"name":"floor","type":"int","default":4}`)
 	newNamedTable(t).fold(`{"at":{"town":"Oslo"}}`, `{"at":null}`).register(avroField("place", place+`,"aliases":["at"]`)).
-		backfill().want("place.city", "string: Oslo null").want("place.floor", "int: 4 null").want("at", "away")
+		backfill().want("place.city", "string: Oslo null").want("place.floor", "int: 4 null").want("at", "unavailable")
 }
 
 func TestAnEnumShowsTheSymbolsThatItsNewestReadersGet(t *testing.T) {
 	const enum = `{"type":"enum","name":"S","symbols":[%s],"default":"OTHER"}`
 	newNamedTable(t, avroField("s", fmt.Sprintf(enum, `"OTHER","NEW","LOST"`))).fold("\x01\x02", "\x01\x04").
-		register(avroField("s", fmt.Sprintf(enum, `"NEW","OTHER"`))).want("s", "away").fold("\x02\x00").backfill().want("s", "string: NEW OTHER NEW")
+		register(avroField("s", fmt.Sprintf(enum, `"NEW","OTHER"`))).want("s", "unavailable").fold("\x02\x00").backfill().want("s", "string: NEW OTHER NEW")
 
 	const states = "enum S { NEW = 0; %s = 1; } repeated S s = 1;"
 	newNamedTable(t, protobufVersion(fmt.Sprintf(states, "SETTLED"))).fold("\x01\x00\x08\x01\x08\x00").
-		register(protobufVersion(fmt.Sprintf(states, "PAID"))).want("s", "away").backfill().want("s", "list: PAID,NEW")
+		register(protobufVersion(fmt.Sprintf(states, "PAID"))).want("s", "unavailable").backfill().want("s", "list: PAID,NEW")
 }
 
-func TestAVersionThatChangesNothingForOldRowsTakesNoNameAway(t *testing.T) {
+func TestAVersionThatChangesNothingForOldRowsMakesNoNameUnavailable(t *testing.T) {
 	const state = `{"name":"s","type":{"type":"enum","name":"S","symbols":["A"%s]},"default":"A"}`
 	x := newNamedTable(t, avroVersion(intPrice)).fold("\x01\x02").
 		register(avroVersion(intPrice + `,{"name":"tip","type":"int","default":7},` + fmt.Sprintf(state, ""))).backfill()
@@ -62,7 +62,7 @@ func TestAVersionThatChangesNothingForOldRowsTakesNoNameAway(t *testing.T) {
 	}
 
 	// Another default does change them.
-	x.register(avroInts("price tip=8")...).want("tip", "away").backfill().want("tip", "long: 8")
+	x.register(avroInts("price tip=8")...).want("tip", "unavailable").backfill().want("tip", "long: 8")
 }
 
 // The second edition bound both units to one column.
@@ -73,7 +73,7 @@ func TestAnUpgradeTakesTwoUnitsOfTimeApart(t *testing.T) {
 	x := newNamedTable(t, version(""), version(" ")).fold("\x01"+`{"opens":7}`, "\x02"+`{"opens":8000}`).want("opens", "long: 7 8000")
 	x.layout.Edition = 2
 	x.versions = []shred.Schema{version(`,"title":"io.debezium.time.Time"`), version(`,"title":"io.debezium.time.MicroTime"`)}
-	x.register().backfill().want("opens", "away").want("opens_long_2", "long: null 8000").want("opens_long", "long: 7 null")
+	x.register().backfill().want("opens", "unavailable").want("opens_long_2", "long: null 8000").want("opens_long", "long: 7 null")
 }
 
 func TestAStoredLayoutKeepsWhatItsDecodersDecided(t *testing.T) {
@@ -85,13 +85,13 @@ func TestAStoredLayoutKeepsWhatItsDecodersDecided(t *testing.T) {
 	stored := pinned.File(t, "decoders-v5.layout", must(json.Marshal(x.layout)))
 	x.layout = Layout{}
 	check(t, json.Unmarshal(stored, &x.layout))
-	x.foldAsTheyAre("\x06\x00").backfill().want("fee", "away").
+	x.foldAsTheyAre("\x06\x00").backfill().want("fee", "unavailable").
 		want("cost", "double: 1.5 2.5 3").want("qty", "double: 2.5 7 7").want("s", "string: null null OTHER")
 }
 
 func TestAJSONNameThatProtobufRenamesToAnotherOfItsMembersIsWithheld(t *testing.T) {
 	newNamedTable(t).fold(`{"total":true}`, `{"stops":true}`).register(protobufVersion("bool total = 1;"), protobufVersion("bool stops = 1;")).
-		backfill().want("total", "away").want("stops", "away")
+		backfill().want("total", "unavailable").want("stops", "unavailable")
 }
 
 func TestADefaultOfNullIsADefault(t *testing.T) {
@@ -102,13 +102,13 @@ func TestADefaultOfNullIsADefault(t *testing.T) {
 
 func TestANameIsOnTextOnlyIfItsNewestTypeIsText(t *testing.T) {
 	newNamedTable(t, avroField("total", `"string"`)).fold("\x01\x029").register(avroField("total", `"int"`)).fold("\x02\xc8\x01").backfill().
-		want("total", "away").wantReason("total", "look for its values in total_string").want("total_string", "string: 9 100").
+		want("total", "unavailable").wantReason("total", "look for its values in total_string").want("total_string", "string: 9 100").
 		register(avroVersion(`{"name":"total","type":"string"} `)).backfill().want("total", "string: 9 100")
-	newNamedTable(t, jsonField("tags", `{"type":"string"}`), jsonField("tags", `{"items":{"type":"string"}}`)).want("tags", "away")
+	newNamedTable(t, jsonField("tags", `{"type":"string"}`), jsonField("tags", `{"items":{"type":"string"}}`)).want("tags", "unavailable")
 
-	newNamedTable(t, avroField("id", `"string"`), avroField("id", `"long"`)).want("id", "away")
+	newNamedTable(t, avroField("id", `"string"`), avroField("id", `"long"`)).want("id", "unavailable")
 
-	newNamedTable(t).fold(`{"tip":1}`).register(protobufVersion("uint64 tip = 1;")).backfill().want("tip", "away")
+	newNamedTable(t).fold(`{"tip":1}`).register(protobufVersion("uint64 tip = 1;")).backfill().want("tip", "unavailable")
 
 	// Two types of event do not read each other.
 	refund := shred.Schema{Text: avroRecord("Refund", `{"name":"total","type":"int"}`)}
@@ -119,8 +119,8 @@ func TestAnEmptyDefaultOfAListTakesNoNameFromItsMembers(t *testing.T) {
 	items := `{"type":"array","items":` + avroRecord("Item", `{"name":"n","type":"long"}`) + `},"default":[]`
 	newNamedTable(t).fold(`{"items":[{"n":1}]}`, `{"a":1}`).register(avroField("items", items)).backfill().want("items", "list: 1 null")
 	x := newNamedTable(t).fold(`{"items":[{"n":1}]}`).register(avroField("items", items))
-	if _, away := x.layout.Shown(shred.Naming{}); len(away) > 0 {
-		t.Errorf("%+v are away", away)
+	if _, unavailable := x.layout.Shown(shred.Naming{}); len(unavailable) > 0 {
+		t.Errorf("%+v are unavailable", unavailable)
 	}
 }
 
@@ -132,7 +132,7 @@ func TestAnIntegerThatAGuessedDoubleWouldRoundMovesItsNameToALong(t *testing.T) 
 	} {
 		x := newNamedTable(t).fold(`{"n":12}`).register(*schema).backfill().want("n", "double: 12").
 			fold(value).backfill().want("n", fmt.Sprint("long: 12 ", float64(large)))
-		newNamedTable(t).fold(`{"n":1.5}`).register(*schema).fold(value).backfill().want("n", "away")
+		newNamedTable(t).fold(`{"n":1.5}`).register(*schema).fold(value).backfill().want("n", "unavailable")
 		if rows := readRows(t, x.files[1].data); rows[0].unfit {
 			t.Errorf("got %+v", rows)
 		}
@@ -162,7 +162,7 @@ func TestAValueIsInItsBranchOnceItsFieldIsAUnion(t *testing.T) {
 		{list(`["null","int"]`), list(`["null","string","int"]`), []string{"\x04\x00\x02\x04\x00"}, map[string]string{"n": "list: 2"}},
 		{`["null",` + place + `]`, `["null","string",` + place + `]`, []string{"\x02\x02\x02\x06\x00", "\x00"}, map[string]string{"n.Place": "struct: 1,3 null"}},
 		{place, `["string",` + grown + `]`, []string{"\x02\x00"}, map[string]string{"n.Place.north": "double: 1", "n.Place.floor": "int: 4"}},
-		{`"boolean"`, `["string","int"]`, []string{"\x01"}, map[string]string{"n": "away"}},
+		{`"boolean"`, `["string","int"]`, []string{"\x01"}, map[string]string{"n": "unavailable"}},
 	} {
 		t.Run(c.second, func(t *testing.T) {
 			x := newNamedTable(t, avroField("n", c.first))
@@ -187,7 +187,7 @@ func TestAnAbsentProtobufFieldShowsItsReadersDefault(t *testing.T) {
 		version := func(label string) shred.Schema {
 			return protobufVersion("enum S { NEW = 0; PAID = 1; } " + label + kind + " n = 1;")
 		}
-		x := newNamedTable(t, version("optional ")).fold("\x01\x00", "\x01\x00\x08\x01").register(version("")).want("n", "away").backfill()
+		x := newNamedTable(t, version("optional ")).fold("\x01\x00", "\x01\x00\x08\x01").register(version("")).want("n", "unavailable").backfill()
 		if kind == "uint64" {
 			want += string(make([]byte, 9)) + " " + string(make([]byte, 8)) + "\x01"
 		}
@@ -198,9 +198,9 @@ func TestAnAbsentProtobufFieldShowsItsReadersDefault(t *testing.T) {
 	proto2 := func(n string) shred.Schema {
 		return shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto2"; message R { optional int32 n = 1 [default = ` + n + `]; }`}
 	}
-	newNamedTable(t, proto2("3"), proto2("5")).fold("\x01\x00").want("n", "away")
+	newNamedTable(t, proto2("3"), proto2("5")).fold("\x01\x00").want("n", "unavailable")
 	noDefault := shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto2"; message R { optional int32 n = 1; }`}
-	newNamedTable(t, proto2("3"), noDefault).fold("\x01\x00").want("n", "away")
+	newNamedTable(t, proto2("3"), noDefault).fold("\x01\x00").want("n", "unavailable")
 }
 
 // No encoder writes the zero of a field without presence, so a reader that has presence finds nothing there.
@@ -221,7 +221,7 @@ func TestAnAbsentProtobufFieldIsNullOnceItsReaderHasPresence(t *testing.T) {
 	} {
 		t.Run(c.second, func(t *testing.T) {
 			newNamedTable(t, protobufVersion(c.first)).fold("\x01\x00", "\x01\x00"+c.present).
-				register(protobufVersion(c.second)).want("n", "away").fold("\x02\x00").backfill().want("n", c.want)
+				register(protobufVersion(c.second)).want("n", "unavailable").fold("\x02\x00").backfill().want("n", c.want)
 		})
 	}
 
@@ -254,9 +254,9 @@ func TestBytesInAUnionThatBecomesAStringAreTheirText(t *testing.T) {
 
 func TestADeclaredNumberIsNoTextThoughItsNameIsThatOfAnID(t *testing.T) {
 	newNamedTable(t, protobufVersion("uint64 order_id = 1;")).fold("\x01\x00\x08\x09").
-		register(avroField("order_id", `"float"`)).backfill().want("order_id", "away").want("order_id_string", "string: 9")
+		register(avroField("order_id", `"float"`)).backfill().want("order_id", "unavailable").want("order_id_string", "string: 9")
 	newNamedTable(t, jsonField("user_id", `{"type":"array","items":{"type":"number"}}`)).
-		fold(`{"user_id":[9007199254740993,2.5]}`).backfill().want("user_id", "away")
+		fold(`{"user_id":[9007199254740993,2.5]}`).backfill().want("user_id", "unavailable")
 }
 
 // A running streaming read goes by the column that had the name when it began.
@@ -287,7 +287,7 @@ func TestARenamedJSONNumberMovesToALongToo(t *testing.T) {
 	renamed := avroField("m", `"long","aliases":["n"]`)
 	newNamedTable(t).fold(`{"n":12}`).register(renamed).backfill().want("m", "double: 12").
 		fold(firstVersionsLong(1<<60+1)).backfill().want("m", fmt.Sprint("long: 12 ", float64(1<<60))).
-		fold(`{"n":1.5}`).backfill().want("m", "away")
+		fold(`{"n":1.5}`).backfill().want("m", "unavailable")
 }
 
 // The long is older than the fractions, which were echoed into it without a word.
@@ -299,7 +299,7 @@ func TestANameReturnsToAnOlderLongOnlyIfNoRowHasAFraction(t *testing.T) {
 			x := newNamedTable(t, integer).fold("\x01" + event("1")).register(number).fold("\x02" + event(value)).backfill()
 			return x.register(jsonField(name, `{"type":["integer","null"]}`)).fold("\x03" + event("9007199254740995"))
 		}
-		afterNumber("2.5").want(name, "away").backfill().want(name, "away")
+		afterNumber("2.5").want(name, "unavailable").backfill().want(name, "unavailable")
 		afterNumber("2").backfill().want(name, "long: 1 2 9.007199254740996e+15")
 	}
 }

@@ -62,7 +62,7 @@ func TestARetypedFieldsNameIsNotOnItsOldColumnOnceTheLayoutIsLost(t *testing.T) 
 			if c.hasBackup {
 				backup = x.layout
 			}
-			x.fold(texts...).backfill().loseLayout(backup).want("id", "away").
+			x.fold(texts...).backfill().loseLayout(backup).want("id", "unavailable").
 				inferAgain(c.order...).backfill().fold(texts[0]).want("id", all)
 		})
 	}
@@ -74,6 +74,6 @@ func TestAColumnThatIsNewerThanTheBackupWaitsForRowsThatARestoreWroteAgain(t *te
 	x.fold(`{"tip":1}`).fold(`{"tip":2}`)
 	data, _ := write(t, backup, x.events[1:2], 1)
 	x.files[1] = typedFile{data, backup.Version, 0}
-	x.loseLayout(backup).want("fare", "double: 1 null null").want("tip", "away").
+	x.loseLayout(backup).want("fare", "double: 1 null null").want("tip", "unavailable").
 		inferAgain(1).backfill().want("tip", "double: null 1 2")
 }

@@ -155,8 +155,8 @@ func parseBound(physical format.Type, b []byte) (n int64, ok bool) {
 	return 0, false
 }
 
-// VouchesForParquet reports whether f has the checksum of Parquet's footer, which Describe then checks.
-func (f *Footer) VouchesForParquet() bool { return f.sums != nil }
+// HasParquetChecksum reports whether f has the checksum of Parquet's footer, which Describe then checks.
+func (f *Footer) HasParquetChecksum() bool { return f.sums != nil }
 
 // Appendix returns where the page indexes and the bloom filters lie.
 func (f *Footer) Appendix() Range { return Range{f.dataEnd(), f.appendix.length} }

@@ -119,7 +119,7 @@ func TestARenamedFieldIsInTheColumnsOfAllItsNames(t *testing.T) {
 
 	// Avro's decoders heed only the reader's own aliases, and then its default.
 	newNamedTable(t, avroInts("price", "cost<price", "fee<cost=1")...).fold("\x01\x0e", "\x02\x0e").want("fee", "int: 1 7").
-		want("price", "away").want("cost", "away").wantReason("cost", "renamed fee").
+		want("price", "unavailable").want("cost", "unavailable").wantReason("cost", "renamed fee").
 		register(avroVersion(`{"name":"fee","type":"int","aliases":["cost","price"],"default":1}`)).backfill().want("fee", "int: 7 7")
 }
 
@@ -235,10 +235,10 @@ func TestFieldsThatHaveHadEachOthersNamesShowWhatTheirReadersGet(t *testing.T) {
 	const oneAndTwo = "\x02\x04"
 	// A decoder takes a field of its own name before one that it has an alias for.
 	newNamedTable(t, avroInts("a b", "c<a d<b", "b<c a<d")...).fold("\x01"+oneAndTwo, "\x02"+oneAndTwo, "\x03"+oneAndTwo).
-		want("a", "int: 1 2 2").want("b", "int: 2 1 1").want("c", "away").want("d", "away")
+		want("a", "int: 1 2 2").want("b", "int: 2 1 1").want("c", "unavailable").want("d", "unavailable")
 
 	newNamedTable(t, avroInts("a", "b<a", "b a=5", "d<b c<a=5")...).fold("\x02\x02", "\x03"+oneAndTwo, "\x04"+oneAndTwo).
-		want("d", "int: 1 1 1").want("c", "int: 5 2 2").want("a", "away").want("b", "away")
+		want("d", "int: 1 1 1").want("c", "int: 5 2 2").want("a", "unavailable").want("b", "unavailable")
 
 	newNamedTable(t, avroInts("x", "x a=5", "x b<a=5", "x b a=6", "x b c<a=6")...).fold("\x01\x02").want("b", "int: 5").want("c", "int: 6")
 
@@ -257,7 +257,7 @@ func TestOldRowsStillGainAfterANameHasGoneToAnotherNumber(t *testing.T) {
 func TestAReusedProtobufNumberIsAnotherField(t *testing.T) {
 	dropped := []shred.Schema{protobufVersion("int32 id = 1; int32 retries = 2;"), protobufVersion("int32 id = 1;"), protobufVersion("int32 id = 1; int32 cents = 2;")}
 	newNamedTable(t, dropped...).fold("\x01\x00\x10\x03", "\x03\x00\x10\x04").want("retries", "int: 3 null").
-		want("cents", "away").wantReason("cents", "look for its values in retries, cents_int").want("cents_int", "int: null 4")
+		want("cents", "unavailable").wantReason("cents", "look for its values in retries, cents_int").want("cents_int", "int: null 4")
 
 	// No decoder would take these bytes for a double.
 	wantCells(t, []shred.Schema{protobufVersion("int32 retries = 2;"), protobufVersion("double price = 2;")}, "\x01\x00\x10\x03", "retries=3 price=0")

@@ -18,7 +18,7 @@ func TestAFormerNameStaysWithheldWhenItsRecordEntersAUnion(t *testing.T) {
 	renamed := avroRecord("Order", costOnceFee)
 	x := newNamedTable(t, shred.Schema{Text: avroRecord("Order", feeField)}, shred.Schema{Text: renamed}).
 		register(shred.Schema{Text: "[" + renamed + `,"string"]`}).fold("\x03\x00\x0a").backfill().want("cost", "int: 5")
-	x.want("fee", "away").want("fee_int", "int: 5").want("value.Order.cost", "int: 5")
+	x.want("fee", "unavailable").want("fee_int", "int: 5").want("value.Order.cost", "int: 5")
 }
 
 func TestAnInnerUnionKeepsItsNamedBranchesWhenItsRecordEntersAUnion(t *testing.T) {

@@ -12,7 +12,7 @@ func TestRowsOfASchemaWithoutPropertiesGainThoseOfALaterVersion(t *testing.T) {
 	for _, open := range []string{`{"type":"object"}`, `{"type":"object","additionalProperties":{"type":"integer"}}`} {
 		newNamedTable(t, shred.Schema{Type: shred.JSON, Text: open}).fold("\x01"+`{"amount":7}`, `{"amount":6}`).
 			register(jsonField("amount", `{"type":"integer"}`)).fold("\x02"+`{"amount":5}`).
-			want("amount", "away").backfill().want("amount", "long: 7 6 5")
+			want("amount", "unavailable").backfill().want("amount", "long: 7 6 5")
 	}
 }
 
@@ -20,7 +20,7 @@ func TestAnAliasThatComesAVersionLateTakesThePlaceOfTheDefault(t *testing.T) {
 	const cost = `{"name":"cost","type":"int","default":0`
 	newNamedTable(t, avroField("other", `"int"`), avroField("fee", `"int"`)).fold("\x01\x12", "\x02\x02").
 		register(avroVersion(cost+`}`)).fold("\x03\x04").backfill().want("cost", "int: 0 0 2").
-		register(avroVersion(cost+`,"aliases":["fee"]}`)).fold("\x04\x06").want("cost", "away").
+		register(avroVersion(cost+`,"aliases":["fee"]}`)).fold("\x04\x06").want("cost", "unavailable").
 		backfill().fold("\x02\x08").want("cost", "int: 0 1 2 3 4")
 }
 
@@ -59,7 +59,7 @@ func TestARecordKeepsItsColumnsWhenItBecomesABranchOfAUnion(t *testing.T) {
 		want("amount", "long: 5 7 null")
 	newNamedTable(t).fold(`{"amount":5.5}`).register(orderOrRefund).fold("\x01\x00"+seven).backfill().want("amount", "double: 5.5 7")
 	newNamedTable(t, orderOrRefund).fold("\x01\x00"+seven).register(order).fold("\x02"+five).
-		want("amount", "away").backfill().want("amount", "long: 7 5")
+		want("amount", "unavailable").backfill().want("amount", "long: 7 5")
 
 	// The first column cannot hold that version's values.
 	fractions := shred.Schema{Text: `["null",` + avroRecord("Order", `{"name":"amount","type":"double"}`) + `]`}
@@ -70,7 +70,7 @@ func TestTheBranchOfAUnionHasTheRowsFromWhenItWasTheWholeValue(t *testing.T) {
 	const five, seven = "\x0a\x06\x02\x04\x00\x02\x06\x00", "\x0e\x00"
 	order := shred.Schema{Text: orderRecord}
 	newNamedTable(t, order).fold("\x01\x0a\x00").register(orderOrRefund).backfill().want("value", "struct: 5")
-	newNamedTable(t, order).fold("\x01"+five).register(orderOrRefund).want("value.Order", "away").
+	newNamedTable(t, order).fold("\x01"+five).register(orderOrRefund).want("value.Order", "unavailable").
 		fold("\x02\x00"+seven, "\x02\x02\x02x", "\x01"+seven).backfill().want("amount", "long: 5 7 null 7").
 		want("value.Order.amount", "long: 5 7 null 7").want("value.Order.items", "list: 2,3 null null null").
 		want("value.Refund.why", "string: null null x null")
@@ -86,12 +86,12 @@ func TestTheBranchOfAUnionReadsABareRecordAsItsReadersDo(t *testing.T) {
 	}
 	const cost = `{"name":"cost","type":"double","aliases":["fee"]}`
 	newNamedTable(t, bare).fold("\x01\x0a").register(union(cost)).backfill().want("value.Order.cost", "double: 5").
-		register(union(cost+`,{"name":"tip","type":"int","default":3}`)).want("value.Order.tip", "away").backfill().
+		register(union(cost+`,{"name":"tip","type":"int","default":3}`)).want("value.Order.tip", "unavailable").backfill().
 		want("value.Order.tip", "int: 3").want("value.Order.cost", "double: 5").want("value.Refund.fee", "int: null")
-	newNamedTable(t, bare).fold("\x01\x0a").register(union(`{"name":"fee","type":"boolean"}`)).backfill().want("value.Order.fee", "away")
+	newNamedTable(t, bare).fold("\x01\x0a").register(union(`{"name":"fee","type":"boolean"}`)).backfill().want("value.Order.fee", "unavailable")
 
 	later := shred.Schema{Text: avroRecord("Order", cost+`,{"name":"tip","type":"int","default":3}`)}
-	newNamedTable(t, union(`{"name":"fee","type":"int"}`)).fold("\x01\x02\x0a", "\x01\x00\x0c").register(later).want("tip", "away").
+	newNamedTable(t, union(`{"name":"fee","type":"int"}`)).fold("\x01\x02\x0a", "\x01\x00\x0c").register(later).want("tip", "unavailable").
 		backfill().want("cost", "double: 5 null").want("tip", "int: 3 null")
 }
 
@@ -113,7 +113,7 @@ func TestAnEnumsNameWaitsForTheRowsThatHaveDigitsForANewSymbol(t *testing.T) {
 		return protobufVersion("enum E { NEW = 0; " + more + " } E state = 1;")
 	}
 	newNamedTable(t, version("")).fold("\x01\x00\x08\x01").want("state", "string: 1").
-		register(version("PAID = 1;")).want("state", "away").backfill().want("state", "string: PAID")
+		register(version("PAID = 1;")).want("state", "unavailable").backfill().want("state", "string: PAID")
 	newNamedTable(t, version("PAID = 1;")).fold("\x01\x00\x08\x01").register(version("PAID = 1; LOST = 2;")).want("state", "string: PAID")
 }
 
@@ -147,7 +147,7 @@ func TestTwoUnitsOfATimeOfDayInJSONShareNoColumn(t *testing.T) {
 	}
 	newNamedTable(t, version("Time"), version("Time")).fold("\x01"+`{"opens":7}`).want("opens", "long: 7").
 		register(version("MicroTime")).fold("\x03"+`{"opens":8000}`, "\x02"+`{"opens":9}`).backfill().
-		want("opens", "away").want("opens_long_2", "long: 7 null 9").want("opens_long", "long: null 8000 null")
+		want("opens", "unavailable").want("opens_long_2", "long: 7 null 9").want("opens_long", "long: null 8000 null")
 }
 
 func TestAStoredLayoutStillFillsTheBranchOfAUnion(t *testing.T) {
@@ -188,7 +188,7 @@ func TestAUnionHasTheRecordsThatWereBareOrOptional(t *testing.T) {
 	newNamedTable(t, shred.Schema{Text: order}).fold("\x01\x02").register(optional).backfill().want("value.amount", "int: 1").
 		register(union).fold("\x03\x02\x06", "\x03\x04\x08").backfill().
 		want("value.Order.amount", "int: 1 3 null").want("amount", "int: 1 3 null").want("value.Refund.why", "int: null null 4").
-		register(shred.Schema{Text: `"string"`}).backfill().want("value", "away") // its text would lack the bare record
+		register(shred.Schema{Text: `"string"`}).backfill().want("value", "unavailable") // its text would lack the bare record
 
 	newNamedTable(t, optional).fold("\x01\x02\x02").register(union).fold("\x02\x04\x08").backfill().
 		want("value.Order.amount", "int: 1 null").want("value.Refund.why", "int: null 4")

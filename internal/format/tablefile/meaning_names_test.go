@@ -65,8 +65,8 @@ func (s *story) checkNames(files []typedFile, progress shred.Progress) {
 	if s.level < level.Newest || s.layout.Unrelated() {
 		return
 	}
-	shown, away := s.layout.Shown(s.layout.Naming(progress))
-	for _, a := range away {
+	shown, unavailable := s.layout.Shown(s.layout.Naming(progress))
+	for _, a := range unavailable {
 		isRenamed := s.renaming && strings.Contains(a.Reason, "renamed") || s.language == shred.Avro && isPromotedBranch(a)
 		hasNoType := strings.Contains(a.Reason, "units") || strings.Contains(a.Reason, "and text does") || strings.Contains(a.Reason, "has no branch")
 		if progress.Settled >= s.layout.Version && !hasNoType && !isRenamed {
@@ -86,7 +86,7 @@ func (s *story) checkNames(files []typedFile, progress shred.Progress) {
 					_, isPlanted := e.planted[n]
 					wanted := (isPlanted || s.renaming) && isColumnPath(shown, path) && !s.isMadeUp(shown, path) && !rows[i].unfit
 					if wanted && !found[fmt.Sprint(path, n)] {
-						s.t.Fatalf("%v is %d in %q of version %d, and SQL finds %v\nrow %v\naway %+v, %+v", path, n, e.Value, e.writer.schema.ID, found, rows[i], away, progress)
+						s.t.Fatalf("%v is %d in %q of version %d, and SQL finds %v\nrow %v\naway %+v, %+v", path, n, e.Value, e.writer.schema.ID, found, rows[i], unavailable, progress)
 					}
 				})
 			}
@@ -118,7 +118,7 @@ func (s *story) isMadeUp(shown []column.Column, path []string) bool {
 			return false
 		}
 		c := shown[i]
-		isClaimed := slices.ContainsFunc(s.layout.Claims, func(claim shred.Claim) bool { return claim.Column == c.ID && claim.Name == step })
+		isClaimed := slices.ContainsFunc(s.layout.NameBindings, func(claim shred.NameBinding) bool { return claim.Column == c.ID && claim.Name == step })
 		if c.Name == step && strings.Contains(step, "_") && !isClaimed && !s.hasField(step, c.ID) {
 			return true
 		}
@@ -179,8 +179,8 @@ func isColumnPath(members []column.Column, path []string) bool {
 	})
 }
 
-// isPromotedBranch reports whether a name is away because readers now take its branch of a union for one of another type.
-func isPromotedBranch(a shred.Absence) bool {
+// isPromotedBranch reports whether a name is unavailable because readers now take its branch of a union for one of another type.
+func isPromotedBranch(a shred.UnavailableName) bool {
 	branch := a.Name[strings.LastIndexByte(a.Name, '.')+1:]
 	return strings.Contains(a.Reason, "renamed") && slices.Contains([]string{"int", "long", "float", "string", "bytes"}, branch)
 }

@@ -106,13 +106,13 @@ func (x *namedTable) backfill() *namedTable {
 	return x
 }
 
-// want compares a column's type and its cells in each row. A row with an error has a "!". A name that no column has gives "away".
+// want compares a column's type and its cells in each row. A row with an error has a "!". A name that no column has gives "unavailable".
 func (x *namedTable) want(name, want string) *namedTable {
 	x.t.Helper()
-	shown, away := x.layout.Shown(x.layout.Naming(progressOf(x.layout, x.files, x.outgrown)))
+	shown, unavailable := x.layout.Shown(x.layout.Naming(progressOf(x.layout, x.files, x.outgrown)))
 	got := "missing"
-	if slices.ContainsFunc(away, func(a shred.Absence) bool { return a.Name == name }) {
-		got = "away"
+	if slices.ContainsFunc(unavailable, func(a shred.UnavailableName) bool { return a.Name == name }) {
+		got = "unavailable"
 	}
 	var c *column.Column
 	for step := range strings.SplitSeq(name, ".") {
@@ -166,12 +166,12 @@ func TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
 	newNamedTable(t, avroField("price", `"int"`)).fold("\x01\x0a").
 		register(avroField("price", `"double"`)).want("price", "int: 5").
 		fold("\x01\x0c").want("price", "int: 5 6").
-		fold("\x02"+fiveAndAHalf).want("price", "away").want("price_incomplete", "double: null 6 5.5").
+		fold("\x02"+fiveAndAHalf).want("price", "unavailable").want("price_incomplete", "double: null 6 5.5").
 		backfill().want("price", "double: 5 6 5.5").want("price_int", "int: 5 6 null")
 
 	newNamedTable(t, jsonField("price", `{"type":"integer"}`)).fold(`{"price":5}`).
 		register(jsonField("price", `{"type":"number"}`)).want("price", "long: 5").
-		fold(`{"price":5.5}`).want("price", "away").
+		fold(`{"price":5.5}`).want("price", "unavailable").
 		backfill().want("price", "double: 5 5.5")
 }
 
@@ -180,7 +180,7 @@ func TestANameDoesNotGoBackWhenALateFileUnsettlesTheTable(t *testing.T) {
 	late := newNamedTable(t, x.versions...).fold("\x01\x0a")
 	x.register(avroField("price", `"double"`)).fold("\x02"+fiveAndAHalf).want("price", "double: 5.5")
 	x.files = append(x.files, late.files...)
-	x.want("price", "away")
+	x.want("price", "unavailable")
 }
 
 func TestAVersionThatANewTableNeverMeetsTakesNoColumn(t *testing.T) {
@@ -203,17 +203,17 @@ func TestAFieldsNameEndsOnAColumnThatHasTheValuesOfAllItsTypes(t *testing.T) {
 		{`{"type":"int","logicalType":"date"}`, "\x0e", `"string"`, "\x02a", "string: 1970-01-08 a"},
 		{`"double"`, fiveAndAHalf, `"int"`, "\x0e", "double: 5.5 7"},
 		{`"float"`, "\x00\x00\xb0\x40", `"long"`, "\x0e", "double: 5.5 7"},
-		{`"boolean"`, "\x01", `"int"`, "\x0e", "away"},
+		{`"boolean"`, "\x01", `"int"`, "\x0e", "unavailable"},
 		{`"null"`, "", `["null","int"]`, "\x02\x0e", "int: null 7"},
 		{`"string"`, "\x02a", `"bytes"`, "\x02\xff", "binary: a \xff"},
-		{`"int"`, "\x0e", `"bytes"`, "\x02\xff", "away"},
-		{`{"type":"int","logicalType":"time-millis"}`, "\x0e", `{"type":"long","logicalType":"time-micros"}`, "\x0e", "away"},
+		{`"int"`, "\x0e", `"bytes"`, "\x02\xff", "unavailable"},
+		{`{"type":"int","logicalType":"time-millis"}`, "\x0e", `{"type":"long","logicalType":"time-micros"}`, "\x0e", "unavailable"},
 		{decimal(10, 2), "\x02\x7d", decimal(12, 2), "\x02\x7e", "decimal(12, 2): 125 126"},
 		{decimal(4, 2), "\x02\x7d", decimal(12, 2), "\x02\x7e", "decimal(12, 2): 125 126"},
 		{decimal(10, 2), "\x02\x7d", decimal(10, 4), "\x02\x7e", "decimal(12, 4): 12500 126"},
 		{decimal(64, 2), "\x02\x7d", decimal(64, 4), "\x02\x7d", "string: 1.25 0.0125"},
 		{list(`"int"`), "\x04\x02\x04\x00", list(`"double"`), "\x02" + fiveAndAHalf + "\x00", "list: 1,2 5.5"},
-		{list(`"int"`), "\x04\x02\x04\x00", list(`"boolean"`), "\x02\x01\x00", "away"},
+		{list(`"int"`), "\x04\x02\x04\x00", list(`"boolean"`), "\x02\x01\x00", "unavailable"},
 		{list(`"int"`), "\x04\x02\x04\x00", list(`"string"`), "\x02\x02a\x00", "list: 1,2 a"},
 		{list(place), "\x04\x02\x04\x02a\x00\x02b\x02\x02c\x00\x04\x00\x00", `"string"`, "\x027", `string: [{"lat":1,"tags":{"a":null,"b":"c"}},{"lat":2,"tags":{}}] 7`},
 		{place, "\x02\x00", `["null",` + place + `,"int"]`, "\x04\x0e", "struct: 1,1 7"},
@@ -243,7 +243,7 @@ func TestAMemberOfAStructMovesLikeAnyField(t *testing.T) {
 		return s
 	}
 	newNamedTable(t, inner(within(`"int"`))).fold("\x01\x0a").register(inner(within(`"double"`))).fold("\x02"+fiveAndAHalf).
-		want("at.lat", "away").backfill().want("at.lat", "double: 5 5.5")
+		want("at.lat", "unavailable").backfill().want("at.lat", "double: 5 5.5")
 }
 
 func TestATopicThatMovesFromJSONToASchemaKeepsOneColumn(t *testing.T) {
@@ -251,18 +251,18 @@ func TestATopicThatMovesFromJSONToASchemaKeepsOneColumn(t *testing.T) {
 	newNamedTable(t).fold(`{"qty":2}`).register(protobufVersion("int64 qty = 1;")).fold("\x01\x00\x08\x03").want("qty", "double: 2 3")
 	newNamedTable(t).fold(`{"qty":2.5}`).register(avroField("qty", `{"type":"bytes","logicalType":"decimal","precision":9,"scale":2}`)).
 		fold("\x01\x02\x7d").want("qty", "double: 2.5 1.25")
-	newNamedTable(t).fold(`{"id":17}`).register(avroField("id", `"string"`)).fold("\x01\x08A-18", `{"id":19}`).want("id", "away").
+	newNamedTable(t).fold(`{"id":17}`).register(avroField("id", `"string"`)).fold("\x01\x08A-18", `{"id":19}`).want("id", "unavailable").
 		backfill().want("id", "string: 17 A-18 19")
 }
 
-func TestAPlainMemberThatOnlyASchemaOfAnotherLanguageHasTakesItsNameAway(t *testing.T) {
-	newNamedTable(t).fold(`{"qty":2}`).register(avroField("tip", `"int"`)).fold("\x01\x06", `{"qty":3,"tip":4}`).want("tip", "away").want("tip_int", "int: null 3 null!")
+func TestAPlainMemberThatOnlyASchemaOfAnotherLanguageHasMakesItsNameUnavailable(t *testing.T) {
+	newNamedTable(t).fold(`{"qty":2}`).register(avroField("tip", `"int"`)).fold("\x01\x06", `{"qty":3,"tip":4}`).want("tip", "unavailable").want("tip_int", "int: null 3 null!")
 }
 
 func TestAnAvroDefaultHasItsNameOnlyOnceOlderRowsHaveIt(t *testing.T) {
 	versions := avroInts("a", "a tip=7")
 	newNamedTable(t, versions[0]).fold("\x01\x02").register(versions[1]).fold("\x02\x02\x10").
-		want("a", "int: 1 1").want("tip", "away").backfill().want("tip", "int: 7 8")
+		want("a", "int: 1 1").want("tip", "unavailable").backfill().want("tip", "int: 7 8")
 }
 
 func TestAFieldThatIsNullInOlderRowsHasItsNameAtOnce(t *testing.T) {
@@ -273,23 +273,23 @@ func TestAFieldThatIsNullInOlderRowsHasItsNameAtOnce(t *testing.T) {
 
 func TestAFieldThatOlderRowsHaveAmongTheirLeftoversWaitsForThem(t *testing.T) {
 	newNamedTable(t, jsonVersion("")).fold(`{"id":1,"tip":2}`).register(jsonVersion(`,"tip":{"type":"integer"}`)).
-		want("tip", "away").backfill().want("tip", "long: 2")
+		want("tip", "unavailable").backfill().want("tip", "long: 2")
 }
 
 func TestAColumnWhoseNameHasPassedToAnotherFieldHasOnlyThatField(t *testing.T) {
 	newNamedTable(t, protobufVersion("int32 a = 1; int32 b = 2;")).fold("\x01\x00\x08\x01\x10\x07").
-		register(protobufVersion("int32 a = 2;")).fold("\x02\x00\x10\x08").want("a", "away").
-		backfill().want("a", "int: 7 8").want("b", "away").want("b_int", "int: 7 8")
+		register(protobufVersion("int32 a = 2;")).fold("\x02\x00\x10\x08").want("a", "unavailable").
+		backfill().want("a", "int: 7 8").want("b", "unavailable").want("b_int", "int: 7 8")
 }
 
 func TestADefaultThatCannotBeFilledInLeavesItsNameOnNoColumn(t *testing.T) {
 	large := avroVersion(intPrice + fmt.Sprintf(`,{"name":"terms","type":"string","default":%q}`, strings.Repeat("x", 40_000)))
-	newNamedTable(t, avroVersion(intPrice)).fold("\x01\x0e").register(large).backfill().want("terms", "away").
-		register(large).backfill().want("terms", "away").want("price", "int: 7")
+	newNamedTable(t, avroVersion(intPrice)).fold("\x01\x0e").register(large).backfill().want("terms", "unavailable").
+		register(large).backfill().want("terms", "unavailable").want("price", "int: 7")
 
 	// The library cannot write such a field down by itself, which is how a default is encoded.
 	const a = `{"name":"a","type":{"type":"record","name":"error","fields":[{"name":"x","type":"int"}]}}`
-	newNamedTable(t, avroVersion(a), avroVersion(a+`,{"name":"b","type":"error","default":{"x":2}}`)).fold("\x01\x02").want("b", "away")
+	newNamedTable(t, avroVersion(a), avroVersion(a+`,{"name":"b","type":"error","default":{"x":2}}`)).fold("\x01\x02").want("b", "unavailable")
 }
 
 // The table meets all these versions at once, and each has a default that the first one needs.
@@ -301,12 +301,12 @@ func TestEachDefaultOfAVastHistoryIsInTheOldestRowsOrHasNoName(t *testing.T) {
 		versions = append(versions, lengthened(avroInts(fields)[0]))
 	}
 	x := newNamedTable(t, versions...).fold("\x01\x02")
-	_, away := x.layout.Shown(shred.Naming{})
-	if len(away) > 8 {
-		t.Errorf("most names are away: %v", away)
+	_, unavailable := x.layout.Shown(shred.Naming{})
+	if len(unavailable) > 8 {
+		t.Errorf("most names are unavailable: %v", unavailable)
 	}
 	for i := range 16 {
-		if name := fmt.Sprint("d", i); !slices.ContainsFunc(away, func(a shred.Absence) bool { return a.Name == name }) {
+		if name := fmt.Sprint("d", i); !slices.ContainsFunc(unavailable, func(a shred.UnavailableName) bool { return a.Name == name }) {
 			x.want(name, fmt.Sprint("int: ", i))
 		}
 	}
@@ -315,7 +315,7 @@ func TestEachDefaultOfAVastHistoryIsInTheOldestRowsOrHasNoName(t *testing.T) {
 func TestAProtobufRowShowsWhatTheLatestVersionsReadersGet(t *testing.T) {
 	const id = "int32 id = 1;"
 	newNamedTable(t, protobufVersion(id)).fold("\x01\x00\x08\x01", "\x01\x00\x10\x01").
-		register(protobufVersion(id+"bool gift = 2; optional int32 tip = 3; enum S { NEW = 0; } S state = 4;")).want("gift", "away").
+		register(protobufVersion(id+"bool gift = 2; optional int32 tip = 3; enum S { NEW = 0; } S state = 4;")).want("gift", "unavailable").
 		fold("\x02\x00", "\x01\x00\x10\x01\x18\x02", "\x01\x00\x18\x02").backfill().
 		want("gift", "boolean: 0 1 0 1 0").want("tip", "int: null null null 2 2").want("state", "string: NEW NEW NEW NEW NEW")
 
@@ -344,7 +344,7 @@ func TestStrayValuesRetypeNothingButAnID(t *testing.T) {
 
 func TestAnIDThatIsNoNumberMovesItsNameToText(t *testing.T) {
 	const first, drifted = `{"id":17,"at":{"ids":[2]},"tip":1}`, `{"id":"A","at":{"ids":[1,"b"]},"tip":1}`
-	newNamedTable(t).fold(first).fold(drifted).want("id", "away").
+	newNamedTable(t).fold(first).fold(drifted).want("id", "unavailable").
 		backfill().want("id", "string: 17 A").want("at.ids", "list: 2 1,b").want("tip", "double: 1 1").
 		fold(`{"at":{"ids":3}}`).want("at.ids", "list: 2 1,b null!")
 
@@ -365,11 +365,11 @@ func TestATableOfAnEarlierEditionCatchesUp(t *testing.T) {
 		return []shred.Schema{avroVersion(fmt.Sprintf(fields, seen, `"int"`)), avroVersion(fmt.Sprintf(fields, seen, `"double"`))}
 	}
 	x := newNamedTable(t, versions(`"long"`)...).fold("\x01\x0e\x0a", "\x02\x10"+fiveAndAHalf)
-	x.layout.Edition, x.layout.Claims, x.layout.Gains = 0, nil, nil
+	x.layout.Edition, x.layout.NameBindings, x.layout.Gains = 0, nil, nil
 	x.want("price", "int: 5 null")
 
 	x.versions = versions(`{"type":"long","connect.name":"io.debezium.time.Timestamp"}`)
-	x.register().want("price", "double: 5 5.5").want("seen", "away")
+	x.register().want("price", "double: 5 5.5").want("seen", "unavailable")
 	x.backfill().want("seen", "timestamp: 7000 8000").want("seen_long", "missing").want("price", "double: 5 5.5")
 	if x.layout.Unrelated() {
 		t.Error("the layout is to be planned yet again")
@@ -380,11 +380,11 @@ func TestATableOfAnEarlierEditionCatchesUp(t *testing.T) {
 func TestInferredNamesOfAnEarlierEditionWaitOnlyForRowsWithLeftovers(t *testing.T) {
 	upgraded := func(second string) *namedTable {
 		x := newNamedTable(t).fold(`{"id":17,"at":{"qty":1}}`).fold(second)
-		x.layout.Edition, x.layout.Claims, x.layout.Gains = 0, nil, nil
+		x.layout.Edition, x.layout.NameBindings, x.layout.Gains = 0, nil, nil
 		return x.register()
 	}
 	upgraded(`{"id":18}`).want("id", "long: 17 18").want("at.qty", "double: 1 null")
-	upgraded(`{"at":{"qty":"A"}}`).want("id", "away").want("at", "away").
+	upgraded(`{"at":{"qty":"A"}}`).want("id", "unavailable").want("at", "unavailable").
 		backfill().want("id", "long: 17 null!").want("at.qty", "double: 1 null!")
 }
 
@@ -396,9 +396,9 @@ func TestARetypedBranchOfAnEarlierEditionGetsTheNameThatANewTableHas(t *testing.
 	newNamedTable(t, version(date)...).fold("\x01\x00\x0e").want("u.int", "date: 7")
 
 	x := newNamedTable(t, version(`"int"`)...).fold("\x01\x00\x0e")
-	x.layout.Edition, x.layout.Claims, x.layout.Gains = 0, nil, nil
+	x.layout.Edition, x.layout.NameBindings, x.layout.Gains = 0, nil, nil
 	x.versions = version(date)
-	x.register().want("u.int", "away")
+	x.register().want("u.int", "unavailable")
 	x.backfill().fold("\x01\x00\x10").want("u.int", "date: 7 8")
 }
 
@@ -408,7 +408,7 @@ func TestAStoredLayoutKeepsItsNames(t *testing.T) {
 	made := must(json.Marshal(x.layout))
 	x.layout = Layout{}
 	check(t, json.Unmarshal(pinned.File(t, "names-v4.layout", made), &x.layout))
-	x.want("id", "away").backfill().want("id", "string: 17"+strings.Repeat(" A", 10)+" null! 7")
+	x.want("id", "unavailable").backfill().want("id", "string: 17"+strings.Repeat(" A", 10)+" null! 7")
 }
 
 func TestAnEnumsNumberGetsTheSymbolThatALaterVersionGivesIt(t *testing.T) {
@@ -423,7 +423,7 @@ func TestAnEnumsNumberGetsTheSymbolThatALaterVersionGivesIt(t *testing.T) {
 func TestANewFieldThatTakesAnothersNameHasItsDefaultInOlderRows(t *testing.T) {
 	versions := avroInts("a", "b<a", "b a=9")
 	newNamedTable(t, versions[0]).fold("\x01\x02").register(versions[1]).fold("\x02\x04").backfill().
-		register(versions[2]).fold("\x03\x06\x08").want("a", "away").
+		register(versions[2]).fold("\x03\x06\x08").want("a", "unavailable").
 		backfill().want("a", "int: 9 9 4").want("b", "int: 1 2 3")
 
 	for _, c := range []struct{ kind, older, newer, want string }{

@@ -9,7 +9,7 @@ func TestAJSONFieldWhoseNameChangesInCaseKeepsItsColumn(t *testing.T) {
 		backfill().want("userId", "long: 1 2 3 4 5")
 	newNamedTable(t).fold(`{"userId":1}`).register(jsonField("userID", integer)).fold(`{"userID":2}`).backfill().want("userId", "long: 1 2")
 	newNamedTable(t, avroField("AMOUNT", `"long"`)).fold("\x01\x02").
-		register(jsonField("amount", integer)).fold("\x02"+`{"amount":2}`).backfill().want("AMOUNT", "away")
+		register(jsonField("amount", integer)).fold("\x02"+`{"amount":2}`).backfill().want("AMOUNT", "unavailable")
 }
 
 func TestAMemberThatAMadeUpNameHidesGivesItsRowAnError(t *testing.T) {
@@ -21,10 +21,10 @@ func TestAMemberThatAMadeUpNameHidesGivesItsRowAnError(t *testing.T) {
 func TestARenamedFieldHasItsValuesInOlderJSONRows(t *testing.T) {
 	versions := avroInts("fee", "cost<fee")
 	newNamedTable(t).fold(`{"fee":1.5}`).register(versions[0]).fold("\x01\x04").backfill().
-		register(versions[1]).fold("\x02\x06").want("cost", "away").
-		backfill().want("cost", "double: 1.5 2 3").want("fee", "away")
+		register(versions[1]).fold("\x02\x06").want("cost", "unavailable").
+		backfill().want("cost", "double: 1.5 2 3").want("fee", "unavailable")
 	newNamedTable(t).fold(`{"fee":"a"}`).register(protobufVersion("string fee = 1;"), protobufVersion("string cost = 1;")).fold("\x02\x00\x0a\x01b").
 		backfill().want("cost", "string: a b").
 		register(jsonField("cost", `{"type":"string"}`)).fold(`{"fee":"c","cost":"d"}`).backfill().
-		want("cost", "away") // JSON has now had both names
+		want("cost", "unavailable") // JSON has now had both names
 }

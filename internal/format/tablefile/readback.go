@@ -12,7 +12,7 @@ package tablefile
 //
 // A merge of files that have its own schema checks their placed sum in place of the first two.
 //
-// Info.Checksum is taken before the bytes are read, so it vouches for them later.
+// Info.Checksum is taken before the bytes are read, so it can verify them later.
 
 import (
 	"bytes"

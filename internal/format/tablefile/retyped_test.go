@@ -17,7 +17,7 @@ func TestARetypedBranchOfAUnionHasAllItsValuesUnderItsName(t *testing.T) {
 	} {
 		t.Run(c.second, func(t *testing.T) {
 			newNamedTable(t, avroField("x", `["string",`+c.first+`]`)).fold("\x01\x02"+c.older, "\x01\x00\x02s").
-				register(avroField("x", `["string",`+c.second+`]`)).fold("\x02\x02"+c.newer).want("x."+c.branch, "away").
+				register(avroField("x", `["string",`+c.second+`]`)).fold("\x02\x02"+c.newer).want("x."+c.branch, "unavailable").
 				backfill().want("x."+c.branch, c.want).want("x.string", "string: null s null")
 		})
 	}
@@ -38,29 +38,29 @@ func TestANumberThatBecomesAnEnumGetsItsSymbol(t *testing.T) {
 
 func TestAnAvroAliasReachesRowsOfPlainJSON(t *testing.T) {
 	newNamedTable(t).fold(`{"price":10.5}`).
-		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).fold("\x01"+fiveAndAHalf).want("amount", "away").
+		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).fold("\x01"+fiveAndAHalf).want("amount", "unavailable").
 		backfill().fold(`{"price":1.5}`).want("amount", "double: 10.5 5.5 1.5")
 }
 
 func TestTheJSONNameOfAnAliasIsWithheld(t *testing.T) {
 	x := newNamedTable(t).fold(`{"price":10.5}`).
 		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).fold("\x01" + fiveAndAHalf).backfill()
-	x.want("price", "away").wantReason("price", "renamed amount").want("amount", "double: 10.5 5.5")
+	x.want("price", "unavailable").wantReason("price", "renamed amount").want("amount", "double: 10.5 5.5")
 }
 
 func TestAnAvroAliasOfJSONThatHadBothNamesIsWithheld(t *testing.T) {
 	x := newNamedTable(t).fold(`{"price":10.5}`, `{"amount":3.5}`).
 		register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).backfill()
-	x.want("amount", "away").wantReason("amount", "look for its values in price_double, amount_double").
+	x.want("amount", "unavailable").wantReason("amount", "look for its values in price_double, amount_double").
 		want("price_double", "double: 10.5 null").want("amount_double", "double: null 3.5")
 }
 
-// wantReason checks what a query is told of a name that is away.
+// wantReason checks what a query is told of a name that is unavailable.
 func (x *namedTable) wantReason(name, want string) *namedTable {
 	x.t.Helper()
-	_, away := x.layout.Shown(x.layout.Naming(progressOf(x.layout, x.files, x.outgrown)))
-	if !slices.ContainsFunc(away, func(a shred.Absence) bool { return a.Name == name && strings.Contains(a.Reason, want) }) {
-		x.t.Errorf("nothing says %q of %s: %+v", want, name, away)
+	_, unavailable := x.layout.Shown(x.layout.Naming(progressOf(x.layout, x.files, x.outgrown)))
+	if !slices.ContainsFunc(unavailable, func(a shred.UnavailableName) bool { return a.Name == name && strings.Contains(a.Reason, want) }) {
+		x.t.Errorf("nothing says %q of %s: %+v", want, name, unavailable)
 	}
 	return x
 }
@@ -74,12 +74,12 @@ func TestAnAvroDefaultReachesRowsOfPlainJSON(t *testing.T) {
 func TestAProtobufRenameReachesRowsOfAvro(t *testing.T) {
 	x := newNamedTable(t, avroField("fee", `"int"`)).fold("\x01\x02").
 		register(protobufVersion("int32 fee = 1;")).register(protobufVersion("int32 cost = 1;")).backfill()
-	x.want("cost", "int: 1").want("fee", "away")
+	x.want("cost", "int: 1").want("fee", "unavailable")
 }
 
-func TestJSONThatUsesTheNewNameOfARenamedFieldTakesThatAway(t *testing.T) {
+func TestJSONThatUsesTheNewNameOfARenamedFieldMakesThatUnavailable(t *testing.T) {
 	newNamedTable(t).fold(`{"price":10.5}`).register(avroVersion(`{"name":"amount","type":"double","aliases":["price"]}`)).
-		fold(`{"amount":3.5}`, `{"price":1.5,"amount":9.5}`).backfill().want("amount", "away")
+		fold(`{"amount":3.5}`, `{"price":1.5,"amount":9.5}`).backfill().want("amount", "unavailable")
 }
 
 func TestAJSONNameThatAnAliasGaveUpCanPassToAnotherField(t *testing.T) {
@@ -94,7 +94,7 @@ func TestARetypedBranchFollowsTheRenameOfItsUnion(t *testing.T) {
 	newNamedTable(t, avroField("v", `["string",{"type":"array","items":"int"}]`)).fold("\x01\x02\x02\x02\x00").
 		register(avroField("v", texts)).fold("\x02\x02\x02\x02x\x00").
 		register(avroField("w", texts+`,"aliases":["v"]`)).fold("\x03\x02\x02\x02y\x00").
-		backfill().want("v", "away").want("w.array", "list: 1 x y")
+		backfill().want("v", "unavailable").want("w.array", "list: 1 x y")
 }
 
 func TestAProtobufValueWithoutAnIndexIsNotReadAsAnotherMessage(t *testing.T) {

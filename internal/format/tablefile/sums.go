@@ -3,7 +3,7 @@ package tablefile
 // A page group's CRC is taken from the encoder's output, so it says nothing about
 // the encoder or the memory that it worked in. These sums are taken from its
 // input. Both are sums of hashes, so that a merge can add them up without knowing
-// where rows will fall. See docs/formats/tablefile.md.
+// where rows will fall. See docs/internals/formats/tablefile.md.
 
 import (
 	"encoding/binary"

@@ -3,7 +3,7 @@
 //
 // A file describes itself. Its Footer, a small index that lies before Parquet's
 // own, holds the columns and tells which bytes hold which offsets.
-// See docs/formats/tablefile.md.
+// See docs/internals/formats/tablefile.md.
 package tablefile
 
 import (

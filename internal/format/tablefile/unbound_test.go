@@ -54,16 +54,16 @@ func TestAnInferredColumnIsFilledAfterARepairThoughInferenceHasEnded(t *testing.
 	}
 }
 
-func TestAJSONMemberThatOnlyAvroDeclaresTakesItsNameAway(t *testing.T) {
+func TestAJSONMemberThatOnlyAvroDeclaresMakesItsNameUnavailable(t *testing.T) {
 	for _, value := range []string{"\x01" + `{"a":1,"tip":5}`, `{"a":1,"tip":5}`} {
 		newNamedTable(t, jsonField("a", `{"type":"integer"}`)).fold(value).register(avroField("tip", `"long"`)).
-			fold("\x02\x0c", value).want("tip", "away").backfill().want("tip", "away").want("tip_long", "long: null! 6 null!")
+			fold("\x02\x0c", value).want("tip", "unavailable").backfill().want("tip", "unavailable").want("tip_long", "long: null! 6 null!")
 	}
 }
 
 func TestAMemberWhoseColumnHasAMadeUpNameWaitsForItsOlderRows(t *testing.T) {
 	newNamedTable(t).fold(`{"id":1,"id_string":[]}`).fold(slices.Repeat([]string{`{"id":"N"}`}, 10)...).backfill().
-		fold(`{"id_string":["a"]}`).want("id_string", "away")
+		fold(`{"id_string":["a"]}`).want("id_string", "unavailable")
 }
 
 func TestAnIDThatADoubleWouldRoundMovesToText(t *testing.T) {

@@ -19,7 +19,7 @@ func (x *namedTable) namedColumn(name string) int {
 }
 
 func TestAStrayIDIsNotNullInTheColumnOfItsName(t *testing.T) {
-	newNamedTable(t).fold(`{"id":17}`).fold(`{"id":"A-18"}`).want("id", "away").backfill().want("id", "string: 17 A-18")
+	newNamedTable(t).fold(`{"id":17}`).fold(`{"id":"A-18"}`).want("id", "unavailable").backfill().want("id", "string: 17 A-18")
 	newNamedTable(t).fold(`{"order_id":17}`, `{"order_id":18}`, `{"order_id":"A"}`).want("order_id", "string: 17 18 A")
 	newNamedTable(t).fold(`{"at":{"ids":[1]}}`).fold(`{"at":{"ids":[2,1.5]}}`).backfill().want("at.ids", "list: 1 2,1.5")
 
@@ -81,23 +81,23 @@ func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
 		register(jsonField("id", `{"type":"number"}`)).fold(`{"id":1.5}`).backfill()
 	x.want("id", "string: 1152921504606846977 1152921504606846978 1.5")
 
-	// Any other field is no text. A valid value takes its name away, and a stray one is an error of its row.
+	// Any other field is no text. A valid value makes its name unavailable, and a stray one is an error of its row.
 	const large = `{"n":1152921504606846977}`
 	newNamedTable(t, jsonField("n", `{"type":"number"}`)).fold(`{"n":1.5}`).fold(large).backfill().
-		want("n", "away").wantReason("n", "look for its values in n_string").want("n_string", "string: 1.5 1152921504606846977")
+		want("n", "unavailable").wantReason("n", "look for its values in n_string").want("n_string", "string: 1.5 1152921504606846977")
 	newNamedTable(t).fold(`{"n":1.5}`).fold(large).backfill().want("n", "double: 1.5 null!")
 	newNamedTable(t).fold(`{"n":1.5}`).register(avroField("n", `"long"`)).fold("\x01\x06", "\x01\x82\x80\x80\x80\x80\x80\x80\x80\x20").
-		backfill().want("n", "away").want("n_string", "string: 1.5 3 1152921504606846977")
+		backfill().want("n", "unavailable").want("n_string", "string: 1.5 3 1152921504606846977")
 }
 
 func TestAJSONMemberThatOnlyAnotherFormatDeclaresIsNeverNullUnderItsName(t *testing.T) {
 	tip := avroField("tip", `"long"`)
 	for _, x := range []*namedTable{newNamedTable(t), newNamedTable(t, jsonField("qty", `{"type":"integer"}`))} {
 		x.fold(`{"qty":2}`).register(tip).backfill().fold(`{"qty":3,"tip":null}`).want("tip", "long: null null").
-			fold(`{"qty":3,"tip":4}`).want("tip", "away").backfill().want("tip", "away").wantReason("tip", "no JSON Schema").
-			register(jsonField("tip", `{"type":"integer"}`)).want("tip", "away").backfill().want("tip", "long: null null 4")
+			fold(`{"qty":3,"tip":4}`).want("tip", "unavailable").backfill().want("tip", "unavailable").wantReason("tip", "no JSON Schema").
+			register(jsonField("tip", `{"type":"integer"}`)).want("tip", "unavailable").backfill().want("tip", "long: null null 4")
 	}
 	// The rows came before the schema.
 	newNamedTable(t).fold(`{"qty":2,"tip":[]}`).register(avroField("tip", `{"type":"array","items":"long"}`)).
-		want("tip", "away").backfill().want("tip", "away")
+		want("tip", "unavailable").backfill().want("tip", "unavailable")
 }

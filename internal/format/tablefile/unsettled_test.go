@@ -20,7 +20,7 @@ func TestARowStillGainsThoughOnlySomeElementsHaveAFieldWhoseZeroHasChanged(t *te
 func TestAValueWithoutAnIDIsNotMisreadOnceItsWritersVersionIsDeleted(t *testing.T) {
 	newNamedTable(t, avroField("fee", `"int"`), avroField("tip", `"int"`)).foldAsTheyAre("\x0e").
 		want("fee", "int: null!").want("tip", "int: null!").
-		unframed(shred.ValueSchema{ID: 2}).want("tip", "away").
+		unframed(shred.ValueSchema{ID: 2}).want("tip", "unavailable").
 		backfill().want("fee", "int: null").want("tip", "int: 7").
 		unframed().backfill().want("tip", "int: null!")
 }

@@ -19,7 +19,7 @@ func tableOfLevel5(t *testing.T, name string, values []string, versions ...shred
 func TestAnUpgradeTakesTwoMixedFieldsApart(t *testing.T) {
 	values := []string{"\x00\x00\x00\x00\x01\x02", "\x00\x00\x00\x00\x04\x0e"}
 	tableOfLevel5(t, "mixed", values, avroInts("fee", "cost<fee", "other=0", "fee=0")...).want("cost", "int: 1 7").
-		register().want("cost", "away").backfill().want("cost", "int: 1 null").want("fee", "int: 1 7")
+		register().want("cost", "unavailable").backfill().want("cost", "int: 1 null").want("fee", "int: 1 7")
 }
 
 func TestAnUpgradeTakesTwoRoundedIDsApart(t *testing.T) {

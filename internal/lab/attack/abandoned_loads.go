@@ -14,8 +14,8 @@ func AbandonedLoads(ctx context.Context, t Target) error {
 	defer loading.Wait()
 	loading.Go(func() {
 		for ctx.Err() == nil {
-			impatient, giveUp := context.WithTimeout(ctx, 3*time.Second)
-			_ = t.call(impatient, http.MethodGet, "/v1/namespaces/live/tables/"+t.Topic, nil, new(any))
+			brief, giveUp := context.WithTimeout(ctx, 3*time.Second)
+			_ = t.call(brief, http.MethodGet, "/v1/namespaces/live/tables/"+t.Topic, nil, new(any))
 			giveUp()
 			sleep(ctx, redialGap)
 		}

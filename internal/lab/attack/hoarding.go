@@ -24,7 +24,7 @@ import (
 const refusalGap = 20 * time.Millisecond
 
 // waitingSenders is how many requests a hoarder keeps under way if each answer waits for the
-// transcript. With only a few it would hardly be an attack.
+// catalog log. With only a few it would hardly be an attack.
 const waitingSenders = 32
 
 // hoard calls add with ever new names, on count goroutines, until ctx ends. The
@@ -152,7 +152,7 @@ func WideTables(ctx context.Context, t Target) error {
 // EndlessGroups commits an offset with 4 kB of metadata for each of ever new groups.
 // It needs the right to read them.
 func EndlessGroups(ctx context.Context, t Target) error {
-	// A group's first commit waits for the transcript, and it takes over ten thousand to reach a limit.
+	// A group's first commit waits for the catalog log, and it takes over ten thousand to reach a limit.
 	const senders = 400
 	return t.hoardByKafka(ctx, senders, func(name string) kmsg.Request {
 		req := kmsg.NewPtrOffsetCommitRequest()

@@ -17,6 +17,6 @@ func (s *stand) startCompacted(ctx context.Context, config Config, iceberg strin
 		Kafka: s.wire.Seeds, Dial: s.wire.Dial, Iceberg: iceberg, HTTP: s.http,
 		Topic: "witness-compacted", Partitions: 3, Keys: 300, Rate: 30, Seed: config.Load.Seed,
 		TombstoneShare: 0.2, TombstoneRetention: 2 * time.Second,
-		ReplayEvery: time.Second, Patience: 2 * healTimeout, Violate: s.checker.Violate,
+		ReplayEvery: time.Second, StallTimeout: 2 * healTimeout, Violate: s.checker.Violate,
 	})
 }

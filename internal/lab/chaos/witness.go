@@ -145,19 +145,19 @@ func (s *stand) watch(ctx context.Context, witnesses []witness) {
 
 // conclude is for a healed cluster, in which every witness must get its answers.
 func (s *stand) conclude(ctx context.Context, witnesses []witness) {
-	patient, cancel := context.WithTimeout(ctx, healTimeout)
+	bounded, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	var all sync.WaitGroup
 	for _, w := range witnesses {
 		all.Go(func() {
 			var failure error
 			for done := 0; done < lastRounds; {
-				if err := s.hear(patient, w); err == nil {
+				if err := s.hear(bounded, w); err == nil {
 					done++
-				} else if patient.Err() == nil {
+				} else if bounded.Err() == nil {
 					failure = err
 				}
-				if !sleep(patient, witnessEvery) {
+				if !sleep(bounded, witnessEvery) {
 					s.checker.Violate(verify.Recovers, "the witness of %q kept failing after the faults had ended: %v", w.promise, failure)
 					return
 				}

@@ -18,8 +18,8 @@ import (
 const (
 	answeredTopic = "witness_answered"
 	senders       = 16
-	// answerPatience outlasts a broker's own, so that what it says after a failed write is heard.
-	answerPatience = 12 * time.Second
+	// answerTimeout outlasts a broker's own, so that what it says after a failed write is heard.
+	answerTimeout = 12 * time.Second
 )
 
 // answers is what brokers said of idempotent batches that were sent once, to
@@ -89,7 +89,7 @@ func (s *sender) round(ctx context.Context) error {
 	s.mu.Unlock()
 
 	batch := batchOf(binary.BigEndian.AppendUint64(nil, event), *s.identity, s.sequence)
-	offset, err := s.produceBatch(ctx, answeredTopic, batch, answerPatience)
+	offset, err := s.produceBatch(ctx, answeredTopic, batch, answerTimeout)
 	if err == nil {
 		s.sequence++
 		s.stored(event, offset)

@@ -27,8 +27,8 @@ const (
 	maxEvolutions = 500
 	queryEvery    = time.Second
 	queryTimeout  = 10 * time.Second
-	// awaySuffix is on a column whose default the backfill has yet to give to older rows.
-	awaySuffix = "_incomplete"
+	// unavailableSuffix is on a column whose default the backfill has yet to give to older rows.
+	unavailableSuffix = "_incomplete"
 	// longestRest is the most that a compactor waits between two rounds of backfill.
 	longestRest = time.Hour
 )
@@ -91,25 +91,25 @@ func (e *evolution) query(ctx context.Context) error {
 // awaitNames is for a healed cluster whose schema has stopped changing: every column must get its name back.
 func (e *evolution) awaitNames(ctx context.Context) {
 	// Rests between rounds of backfill double, so the present one may be as long as all before it.
-	patient, cancel := context.WithTimeout(ctx, min(time.Since(e.began), longestRest)+healTimeout)
+	bounded, cancel := context.WithTimeout(ctx, min(time.Since(e.began), longestRest)+healTimeout)
 	defer cancel()
 	var failure error
-	for patient.Err() == nil {
-		away, err := e.ask(patient)
+	for bounded.Err() == nil {
+		unavailable, err := e.ask(bounded)
 		switch {
-		case err == nil && len(away) == 0:
+		case err == nil && len(unavailable) == 0:
 			return
 		case err == nil:
-			failure = fmt.Errorf("%v are still away", away)
-		case patient.Err() == nil:
+			failure = fmt.Errorf("%v are still unavailable", unavailable)
+		case bounded.Err() == nil:
 			failure = err
 		}
 	}
 	e.checker.Violate(SQL, "columns did not get their names back after the faults had ended: %v", failure)
 }
 
-// ask judges one answer, and returns the names that were away in it.
-func (e *evolution) ask(ctx context.Context) (away []string, _ error) {
+// ask judges one answer, and returns the names that were unavailable in it.
+func (e *evolution) ask(ctx context.Context) (unavailable []string, _ error) {
 	sleep(ctx, queryEvery)
 	e.mu.Lock()
 	acked, refused := maps.Clone(e.acked), slices.Clone(e.refused)
@@ -120,7 +120,7 @@ func (e *evolution) ask(ctx context.Context) (away []string, _ error) {
 	broker := e.anyBroker()
 	var complaint bytes.Buffer
 	command := exec.CommandContext(ctx, e.program, "sql", "--iceberg", broker.HTTP, "--format", "json",
-		`SELECT COLUMNS('^(_kafka_offset|n|c[0-9]+(`+awaySuffix+`)?)$') FROM `+evolvingTopic+` ORDER BY _kafka_offset`)
+		`SELECT COLUMNS('^(_kafka_offset|n|c[0-9]+(`+unavailableSuffix+`)?)$') FROM `+evolvingTopic+` ORDER BY _kafka_offset`)
 	command.Env = append(os.Environ(), e.environment...)
 	command.Stderr, command.SysProcAttr, command.WaitDelay = &complaint, dieWithParent(), time.Second
 	output, err := command.Output()
@@ -137,16 +137,16 @@ func (e *evolution) ask(ctx context.Context) (away []string, _ error) {
 	if len(rows) == 0 {
 		return nil, nil
 	}
-	return rows[0].away(), nil
+	return rows[0].unavailable(), nil
 }
 
 // An sqlRow has every column of an answer, with nil for null.
 type sqlRow map[string]*int64
 
-// away returns the names that no column has.
-func (r sqlRow) away() (names []string) {
+// unavailable returns the names that no column has.
+func (r sqlRow) unavailable() (names []string) {
 	for _, column := range slices.Sorted(maps.Keys(r)) {
-		if name, isAway := strings.CutSuffix(column, awaySuffix); isAway {
+		if name, isUnavailable := strings.CutSuffix(column, unavailableSuffix); isUnavailable {
 			names = append(names, name)
 		}
 	}
@@ -168,17 +168,17 @@ func (r sqlRow) values() map[string]int64 {
 func (r sqlRow) wanted(offset, event int64) map[string]int64 {
 	own := fmt.Sprint("c", schemaOf(event))
 	if _, isNamed := r[own]; !isNamed {
-		own += awaySuffix
+		own += unavailableSuffix
 	}
 	want := map[string]int64{"_kafka_offset": offset, "n": event, own: event}
 	for column, value := range r {
-		name, isAway := strings.CutSuffix(column, awaySuffix)
+		name, isUnavailable := strings.CutSuffix(column, unavailableSuffix)
 		schema, err := strconv.Atoi(strings.TrimPrefix(name, "c"))
 		if err != nil || schema <= schemaOf(event) {
 			continue
 		}
-		// A later schema's column has its default. It may be null instead only while its name is away.
-		if !isAway || value != nil {
+		// A later schema's column has its default. It may be null instead only while its name is unavailable.
+		if !isUnavailable || value != nil {
 			want[column] = noEvent
 		}
 	}

@@ -55,7 +55,7 @@ func TestARegistryThatContradictsItselfIsCaught(t *testing.T) {
 
 func TestAWrongSQLAnswerIsCaught(t *testing.T) {
 	const first = `{"_kafka_offset":0,"n":0,"c1":0,"c2":-1}`
-	const away = `{"_kafka_offset":0,"n":0,"c1":0,"c2_incomplete":null}`
+	const unavailable = `{"_kafka_offset":0,"n":0,"c1":0,"c2_incomplete":null}`
 	for answer, right := range map[string]bool{
 		`[` + first + `,{"_kafka_offset":1,"n":3,"c1":null,"c2":3}]`:                        true,
 		`[` + first + `,{"_kafka_offset":1,"n":3,"c2":3},{"_kafka_offset":2,"n":4,"c2":4}]`: false,
@@ -69,15 +69,15 @@ func TestAWrongSQLAnswerIsCaught(t *testing.T) {
 		`[` + first + `,{"_kafka_offset":1,"n":null,"c2":null}]`:                            false,
 		`[` + first + `,{"_kafka_offset":1,"n":3,"c2":3},{"_kafka_offset":2,"n":3,"c2":3}]`: false,
 
-		// Only a column whose name is away may lack its default, and none may lack an event's own value.
-		`[{"_kafka_offset":0,"n":0,"c1":0,"c2":null},{"_kafka_offset":1,"n":3,"c2":3}]`: false,
-		`[` + away + `,{"_kafka_offset":1,"n":3,"c2_incomplete":3}]`:                    true,
-		`[` + away + `,{"_kafka_offset":1,"n":3,"c2_incomplete":3,"c3_incomplete":-1}]`: true,
-		`[` + away + `,{"_kafka_offset":1,"n":3,"c2_incomplete":3,"c3_incomplete":0}]`:  false,
-		`[` + away + `,{"_kafka_offset":1,"n":3,"c2_incomplete":null}]`:                 false,
-		`[` + away + `,{"_kafka_offset":1,"n":3,"c2_incomplete":-1}]`:                   false,
-		`[` + away + `,{"_kafka_offset":1,"n":3,"c2":null,"c2_incomplete":3}]`:          false,
-		`[` + away + `,{"_kafka_offset":1,"n":3}]`:                                      false,
+		// Only a column whose name is unavailable may lack its default, and none may lack an event's own value.
+		`[{"_kafka_offset":0,"n":0,"c1":0,"c2":null},{"_kafka_offset":1,"n":3,"c2":3}]`:        false,
+		`[` + unavailable + `,{"_kafka_offset":1,"n":3,"c2_incomplete":3}]`:                    true,
+		`[` + unavailable + `,{"_kafka_offset":1,"n":3,"c2_incomplete":3,"c3_incomplete":-1}]`: true,
+		`[` + unavailable + `,{"_kafka_offset":1,"n":3,"c2_incomplete":3,"c3_incomplete":0}]`:  false,
+		`[` + unavailable + `,{"_kafka_offset":1,"n":3,"c2_incomplete":null}]`:                 false,
+		`[` + unavailable + `,{"_kafka_offset":1,"n":3,"c2_incomplete":-1}]`:                   false,
+		`[` + unavailable + `,{"_kafka_offset":1,"n":3,"c2":null,"c2_incomplete":3}]`:          false,
+		`[` + unavailable + `,{"_kafka_offset":1,"n":3}]`:                                      false,
 	} {
 		var rows []sqlRow
 		if err := json.Unmarshal([]byte(answer), &rows); err != nil {

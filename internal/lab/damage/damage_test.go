@@ -123,7 +123,7 @@ func TestEachHarmReachesAReaderThroughTheProxyAndOnlyOnce(t *testing.T) {
 	store, want := must(objstore.NewS3(t.Context(), config)), bytes.Repeat([]byte("event"), 100)
 	must(0, store.Put(t.Context(), "log/a", want))
 	for _, harm := range harms {
-		// A hedged read may be answered by its sound twin.
+		// A hedged read may be answered by a sound copy.
 		for try, harmed := 0, false; !harmed; try++ {
 			if try == 10 {
 				t.Fatalf("%s does nothing", harm)

@@ -107,7 +107,7 @@ func (v *Vandal) followEntries(ctx context.Context) {
 			}
 		}
 	}
-	// Entries stay in the catalog for longer than it takes to mend a broken watch.
+	// Entries stay in the catalog for longer than it takes to repair a broken watch.
 	for first := true; first || sleep(ctx, retryPause/10); first = false {
 		keys := catalog.Prefix(lane.BandPrefix)
 		view, err := v.config.Catalog.Read(ctx, catalog.Latest, keys)

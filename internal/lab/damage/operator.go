@@ -21,7 +21,7 @@ const (
 
 	// Once all faults have ended, so many rounds of repair must do, in so much time.
 	finalRounds = 8
-	patience    = 8 * time.Minute
+	timeout     = 8 * time.Minute
 )
 
 // underivable finds the names of spills and of starts.
@@ -30,8 +30,8 @@ var underivable = regexp.MustCompile(`checkpoints/[\w-]+|tables/[\w/-]+\.starts`
 // An outcome is what the run needs of a repair's line of JSON. See docs/operate/repair.md.
 type outcome struct {
 	Violations int               `json:"violations"`
-	Mended     []json.RawMessage `json:"mended"`
-	Unmended   []struct {
+	Repaired   []json.RawMessage `json:"mended"`
+	Unrepaired []struct {
 		In   string `json:"in"`
 		What string `json:"what"`
 	} `json:"unmended"`
@@ -43,21 +43,21 @@ type outcome struct {
 	} `json:"lost_producers"`
 }
 
-// mendForGood returns nil once a repair leaves nothing wrong, and otherwise what
+// repairForGood returns nil once a repair leaves nothing wrong, and otherwise what
 // the last one said.
-func (v *Vandal) mendForGood(ctx context.Context) error {
-	trouble := v.mend(ctx)
+func (v *Vandal) repairForGood(ctx context.Context) error {
+	trouble := v.repairOnce(ctx)
 	for round := 1; trouble != nil && round < finalRounds && sleep(ctx, repairPause); round++ {
-		if err := v.mend(ctx); err == nil || ctx.Err() == nil {
+		if err := v.repairOnce(ctx); err == nil || ctx.Err() == nil {
 			trouble = err
 		}
 	}
 	return trouble
 }
 
-// mend runs a plain repair, which must do no harm whatever it meets. It then puts
+// repairOnce runs a plain repair, which must do no harm whatever it meets. It then puts
 // back or gives up what that could not derive, and returns what is still wrong.
-func (v *Vandal) mend(ctx context.Context) error {
+func (v *Vandal) repairOnce(ctx context.Context) error {
 	found, err := v.repair(ctx, false)
 	if err != nil {
 		return err
@@ -79,7 +79,7 @@ func (v *Vandal) mend(ctx context.Context) error {
 		v.mu.Unlock()
 	}
 	if found.Violations > 0 {
-		return fmt.Errorf("tarn repair leaves %.2000s", fmt.Sprintf("%+v %+v %+v", found.Unmended, found.Lost, found.LostProducers))
+		return fmt.Errorf("tarn repair leaves %.2000s", fmt.Sprintf("%+v %+v %+v", found.Unrepaired, found.Lost, found.LostProducers))
 	}
 	return nil
 }
@@ -101,7 +101,7 @@ func (v *Vandal) repair(ctx context.Context, acceptLoss bool) (*outcome, error) 
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.report.Repairs++
-	v.report.Mended += len(found.Mended)
+	v.report.Repaired += len(found.Repaired)
 	for _, l := range found.Lost {
 		if l.Accepted && !acceptLoss {
 			v.config.Violate(ExactLoss, "a plain repair gave up %+v", l)
@@ -148,7 +148,7 @@ func (v *Vandal) sortOut(found *outcome) (needed []string, hopeless bool) {
 		}
 	}
 	// A spill can be derived only while a backup has its entries, and starts while their spare is sound.
-	for _, problem := range found.Unmended {
+	for _, problem := range found.Unrepaired {
 		for _, name := range underivable.FindAllString(problem.What, -1) {
 			if target := v.objects[name]; target != nil && target.original != nil {
 				needed = append(needed, name)

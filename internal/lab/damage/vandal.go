@@ -95,9 +95,9 @@ type victim struct {
 // A Report counts what was done.
 type Report struct {
 	// Faults has the counts by place and kind, such as "read manifest", and then by harm.
-	Faults  map[string]map[Harm]int `json:"faults"`
-	Repairs int                     `json:"repairs"`
-	Mended  int                     `json:"mended_by_repair"`
+	Faults   map[string]map[Harm]int `json:"faults"`
+	Repairs  int                     `json:"repairs"`
+	Repaired int                     `json:"mended_by_repair"`
 	// Underivable counts the checkpoints that were put back because a repair could not do without them.
 	Underivable   int   `json:"checkpoints_put_back"`
 	LostEvents    int64 `json:"events_given_up"`
@@ -130,15 +130,15 @@ func (v *Vandal) Run(ctx, traffic context.Context, healed <-chan struct{}) {
 	var beside, strikes sync.WaitGroup
 	defer beside.Wait()
 	// A repair is not cut off when the traffic ends, or its report would be lost.
-	patient, giveUp := context.WithCancel(ctx)
+	bounded, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	beside.Go(func() {
 		<-healed
-		sleep(patient, patience)
+		sleep(bounded, timeout)
 		giveUp()
 	})
 	if v.config.AcceptLoss {
-		beside.Go(func() { v.followEntries(patient) })
+		beside.Go(func() { v.followEntries(bounded) })
 	}
 	strikes.Go(func() { v.armReads(traffic) })
 	strikes.Go(func() { v.followObjects(traffic) })
@@ -151,12 +151,12 @@ func (v *Vandal) Run(ctx, traffic context.Context, healed <-chan struct{}) {
 	})
 
 	for sleep(traffic, repairPause) {
-		_ = v.mend(patient) // new damage keeps coming
+		_ = v.repairOnce(bounded) // new damage keeps coming
 	}
 	strikes.Wait()
-	sleep(patient, callTimeout) // a slow attempt at the last damage may still land
+	sleep(bounded, callTimeout) // a slow attempt at the last damage may still land
 	<-healed
-	if err := v.mendForGood(patient); err != nil && ctx.Err() == nil {
+	if err := v.repairForGood(bounded); err != nil && ctx.Err() == nil {
 		v.config.Violate(Repairable, "after the last fault: %v", err)
 	}
 }
@@ -236,7 +236,7 @@ func (v *Vandal) strike(traffic context.Context, name string) {
 	ctx := context.WithoutCancel(traffic)
 	target, wait := v.spoilObject(ctx, name, harms)
 	if target != nil && target.kind == Segment && target.forGood {
-		v.loseTwins(ctx, name)
+		v.loseCopies(ctx, name)
 	}
 	if target != nil && target.kind.holdsEvents() && !target.forGood {
 		sleep(traffic, wait)
@@ -244,20 +244,20 @@ func (v *Vandal) strike(traffic context.Context, name string) {
 	}
 }
 
-// loseTwins removes the other copies of a segment for good. With one left, no event would be lost.
-func (v *Vandal) loseTwins(ctx context.Context, name string) {
+// loseCopies removes the other copies of a segment for good. With one left, no event would be lost.
+func (v *Vandal) loseCopies(ctx context.Context, name string) {
 	looking, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	twins, _ := copies.Others(looking, v.config.Store, name) // one that it misses stays sound
-	for _, twin := range twins {
+	others, _ := copies.Others(looking, v.config.Store, name) // one that it misses stays sound
+	for _, second := range others {
 		v.mu.Lock()
-		isFree := v.objects[twin] == nil
+		isFree := v.objects[second] == nil
 		if isFree {
-			v.objects[twin] = &victim{kind: Segment, forGood: true}
+			v.objects[second] = &victim{kind: Segment, forGood: true}
 		}
 		v.mu.Unlock()
 		if isFree {
-			v.spoilObject(ctx, twin, []Harm{Lose})
+			v.spoilObject(ctx, second, []Harm{Lose})
 		}
 	}
 }
@@ -365,7 +365,7 @@ func (r Report) Summary() string {
 				stored[Flip], stored[Truncate], stored[Lose], read[Flip], read[Truncate], read[Lose])
 		}
 	}
-	fmt.Fprintf(&b, "%d repairs mended %d things, and needed %d checkpoints put back\n", r.Repairs, r.Mended, r.Underivable)
+	fmt.Fprintf(&b, "%d repairs fixed %d things, and needed %d checkpoints put back\n", r.Repairs, r.Repaired, r.Underivable)
 	fmt.Fprintf(&b, "given up: %d events, and producer state %d times\n", r.LostEvents, r.LostProducers)
 	return b.String()
 }

@@ -69,8 +69,8 @@ type Config struct {
 
 	// ReplayEvery is the rest between two replays.
 	ReplayEvery time.Duration
-	// Patience is how long a healthy cluster may make no progress.
-	Patience time.Duration
+	// StallTimeout is how long a healthy cluster may make no progress.
+	StallTimeout time.Duration
 	// MayForget is as in verify.Config. Once it holds, a retry may be stored a second time.
 	MayForget func(topic string) bool
 	// Violate may be called from any goroutine.
@@ -135,9 +135,9 @@ func (r *Run) create(ctx context.Context) error {
 	return err
 }
 
-// insist repeats an attempt until it succeeds, for as long as the Patience lasts.
+// insist repeats an attempt until it succeeds, for as long as the StallTimeout lasts.
 func (r *Run) insist(ctx context.Context, attempt func(context.Context) error) error {
-	for deadline := time.Now().Add(r.Patience); ; {
+	for deadline := time.Now().Add(r.StallTimeout); ; {
 		err := attempt(ctx)
 		if err == nil || time.Now().After(deadline) || backoff.Sleep(ctx, max(retryEvery, r.ReplayEvery/4)) != nil {
 			return err
@@ -176,7 +176,7 @@ func (r *Run) Fill(ctx context.Context) error {
 }
 
 func (r *Run) flush(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.StallTimeout)
 	defer cancel()
 	if err := r.producer.Flush(ctx); err != nil {
 		return fmt.Errorf("%d updates of %s are not acknowledged: %w", r.producer.BufferedProduceRecords(), r.Topic, err)
@@ -217,7 +217,7 @@ func (r *Run) Drive(ctx context.Context) {
 func (r *Run) Conclude(ctx context.Context) Report {
 	err := r.flush(ctx)
 	if err == nil {
-		err = r.insist(ctx, r.hurry)
+		err = r.insist(ctx, r.expedite)
 	}
 	if err != nil {
 		r.Violate(verify.Recovers, "%v", err)
@@ -228,8 +228,8 @@ func (r *Run) Conclude(ctx context.Context) Report {
 	return r.report
 }
 
-// hurry makes every event due for compaction, however few are waiting for it.
-func (r *Run) hurry(ctx context.Context) error {
+// expedite makes every event due for compaction, however few are waiting for it.
+func (r *Run) expedite(ctx context.Context) error {
 	lag := []kadm.AlterConfig{{Name: topic.MaxCompactionLagMs, Value: millis(max(r.MinLag, time.Millisecond))}}
 	answers, err := kadm.NewClient(r.producer).AlterTopicConfigs(ctx, lag, r.Topic)
 	for _, answer := range answers {

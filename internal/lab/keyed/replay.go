@@ -107,11 +107,11 @@ func (r *Run) replay(ctx context.Context) (sum tally, _ error) {
 	defer client.Close()
 	var trouble error
 	for progress := time.Now(); len(cursors) > 0; {
-		if ctx.Err() != nil || time.Since(progress) >= r.Patience {
+		if ctx.Err() != nil || time.Since(progress) >= r.StallTimeout {
 			return sum, errors.Join(fmt.Errorf("a replay of %s is stuck in %d partitions", r.Topic, len(cursors)), trouble)
 		}
-		patient, cancel := context.WithDeadline(ctx, progress.Add(r.Patience))
-		fetches := client.PollFetches(patient)
+		bounded, cancel := context.WithDeadline(ctx, progress.Add(r.StallTimeout))
+		fetches := client.PollFetches(bounded)
 		cancel()
 		trouble = fetches.Err()
 		now := time.Now()

@@ -50,7 +50,7 @@ func (r *Run) watchTable(ctx context.Context) {
 
 // loadTable returns the summary of the table's current snapshot.
 func (r *Run) loadTable(ctx context.Context) (iceberg.Summary, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.StallTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.Iceberg+"/v1/namespaces/tables/tables/"+url.PathEscape(r.Topic), nil)
 	if err != nil {

@@ -179,7 +179,7 @@ func TestARunFailsIfItsProbesAreNeverAnswered(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	_, config := fakeKafka(t, 3)
-	config.Patience = 30 * time.Second
+	config.StallTimeout = 30 * time.Second
 	// Only the probe leaves gaps, so nothing else is harmed.
 	config.Dial = meddle(kmsg.Produce, func(r kmsg.Response) bool {
 		return r.(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode != kerr.OutOfOrderSequenceNumber.Code

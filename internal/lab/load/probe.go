@@ -36,18 +36,18 @@ type prober struct {
 }
 
 // probe makes rounds until the traffic ends. The first whole one may outlast it by
-// the run's patience, so that no run passes without these checks having been made.
+// the run's timeout, so that no run passes without these checks having been made.
 func (r *run) probe(ctx, traffic context.Context) {
 	config := r.wire
 	config.Timeout = min(config.Timeout, probeTimeout)
 	p := &prober{run: r, client: config.Client(), history: r.checker.NewProducer(false)}
 	defer p.client.Close()
 
-	patient, cancel := context.WithDeadline(ctx, r.started.Add(r.config.Duration+r.config.Patience))
+	bounded, cancel := context.WithDeadline(ctx, r.started.Add(r.config.Duration+r.config.StallTimeout))
 	defer cancel()
-	if !p.firstRound(patient) {
+	if !p.firstRound(bounded) {
 		if ctx.Err() == nil {
-			r.checker.Violate(verify.Recovers, "no round of probes got all its answers, even %v after the traffic had ended", r.config.Patience)
+			r.checker.Violate(verify.Recovers, "no round of probes got all its answers, even %v after the traffic had ended", r.config.StallTimeout)
 		}
 		return
 	}

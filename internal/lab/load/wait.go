@@ -45,7 +45,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 }
 
 // await waits until left returns 0. It gives up once that number has not
-// changed for the run's patience.
+// changed for the run's timeout.
 func (r *run) await(ctx context.Context, left func() int64) bool {
 	last, changed := int64(-1), time.Now()
 	for {
@@ -56,7 +56,7 @@ func (r *run) await(ctx context.Context, left func() int64) bool {
 		if now != last {
 			last, changed = now, time.Now()
 		}
-		if time.Since(changed) > r.config.Patience || !sleep(ctx, awaitEvery) {
+		if time.Since(changed) > r.config.StallTimeout || !sleep(ctx, awaitEvery) {
 			return false
 		}
 	}

@@ -44,7 +44,7 @@ func (p *parts) leaveStatement(ctx context.Context, stoppedBy error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	era, _ := p.member.CurrentEra()
-	statement := p.witness.Statement(era, p.recorder.NewestImage())
+	statement := p.witness.Statement(era, p.recorder.NewestLogObject())
 	if err := witness.Put(ctx, p.store, p.member.NewName(), statement); err != nil {
 		p.cfg.Logger.Info("cannot store this broker's last commits; a restore may leave a hole for events that were never acknowledged", "error", err)
 	}

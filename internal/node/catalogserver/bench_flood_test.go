@@ -15,11 +15,27 @@ import (
 // BenchmarkCommitsInAFloodOfReads has many callers each ask for the newest entry of a lane, over and over. Run it with -benchtime=1x.
 func BenchmarkCommitsInAFloodOfReads(b *testing.B) {
 	for _, readers := range []int{0, 50, 1000, 10_000} {
-		b.Run(fmt.Sprint(readers), func(b *testing.B) { floodWithReads(b, readers) })
+		b.Run(fmt.Sprint(readers), func(b *testing.B) { floodWithReads(b, readers, newestOf) })
 	}
 }
 
-func floodWithReads(b *testing.B, readers int) {
+// BenchmarkCommitsBesideScans has a few callers read every key, over and over, as garbage collection and backups do once.
+func BenchmarkCommitsBesideScans(b *testing.B) {
+	for _, readers := range []int{1, 3} {
+		b.Run(fmt.Sprint(readers), func(b *testing.B) {
+			floodWithReads(b, readers, func(string) store.Range { return store.Prefix("lane/") })
+		})
+	}
+}
+
+func newestOf(lane string) store.Range {
+	newest := store.Prefix(lane)
+	newest.Reverse = true
+	newest.Limit = 1
+	return newest
+}
+
+func floodWithReads(b *testing.B, readers int, rangeOf func(lane string) store.Range) {
 	const lanes, entries, parts = 400, 3 * store.MaxOps, 20
 	c := startCluster(b, 1)
 	laneOf := func(i int) string { return fmt.Sprintf("lane/%04d/", i%lanes) }
@@ -38,12 +54,10 @@ func floodWithReads(b *testing.B, readers int) {
 	var wg sync.WaitGroup
 	var reads atomic.Int64
 	for i := range readers {
-		newest := store.Prefix(laneOf(i))
-		newest.Reverse = true
-		newest.Limit = 1
+		keys := rangeOf(laneOf(i))
 		wg.Go(func() {
 			for ctx.Err() == nil {
-				if _, err := flood.Read(ctx, store.Latest, newest); err == nil {
+				if _, err := flood.Read(ctx, store.Latest, keys); err == nil {
 					reads.Add(1)
 				}
 			}

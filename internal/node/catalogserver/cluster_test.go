@@ -25,8 +25,8 @@ import (
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// patience bounds every wait for something that must happen.
-const patience = 90 * time.Second
+// testTimeout bounds every wait for something that must happen.
+const testTimeout = 90 * time.Second
 
 const processEnv = "CATALOG_TEST_PROCESS"
 
@@ -70,17 +70,6 @@ func TestMain(m *testing.M) {
 		return
 	}
 	check(member.Run(ctx))
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
 }
 
 // freeAddress returns one that nobody is likely to take while its member is
@@ -177,7 +166,7 @@ func (c *cluster) kill(members ...*process) {
 func (c *cluster) stop(p *process) {
 	check(p.stdin.Close())
 	process := p.cmd.Process
-	defer time.AfterFunc(patience, func() { _ = process.Signal(syscall.SIGQUIT) }).Stop()
+	defer time.AfterFunc(testTimeout, func() { _ = process.Signal(syscall.SIGQUIT) }).Stop()
 	if err := p.cmd.Wait(); err != nil {
 		c.Errorf("member %s did not stop cleanly: %v", p.Config.Name, err)
 	}
@@ -187,7 +176,7 @@ func (c *cluster) stop(p *process) {
 func (p *process) wipe() { check(os.RemoveAll(p.Config.Dir)) }
 
 // backUp copies the disk of a member that is down.
-func (c *cluster) backUp(p *process) (putBack func()) {
+func (c *cluster) backUp(p *process) (rollBack func()) {
 	backup := c.TempDir()
 	check(os.CopyFS(backup, os.DirFS(p.Config.Dir)))
 	return func() {
@@ -219,7 +208,7 @@ func (p *process) report() (r report) {
 
 func (c *cluster) await(what string, done func() bool) {
 	c.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			c.Fatalf("gave up waiting for %s", what)
 		}
@@ -287,7 +276,7 @@ func (c *cluster) put(key string, value []byte) store.Revision {
 }
 
 func (c *cluster) get(key string) store.Item {
-	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
 	defer cancel()
 	item, err := store.Get(ctx, c, key)
 	if err != nil {
@@ -339,4 +328,15 @@ var etcdsOwnRace = regexp.MustCompile(`WARNING: DATA RACE\n` +
 // hasRace reports whether the race detector found any other.
 func hasRace(logs string) bool {
 	return strings.Count(logs, "DATA RACE") > len(etcdsOwnRace.FindAllString(logs, -1))
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
 }

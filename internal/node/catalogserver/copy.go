@@ -15,6 +15,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 // barrierTimeout is how long a donor tries to commit its barrier.
@@ -105,7 +107,7 @@ func (m *Member) writeCopy(enc *gob.Encoder, etcd *server, withLog bool) error {
 	if err == nil {
 		// A member of an earlier release takes whatever it is given. Checking
 		// last also finds damage that came about while the copy was sent.
-		if _, err = m.verifySnapshot(snapshot); err != nil {
+		if _, err = etcddisk.VerifySnapshot(m.disk.member(), snapshot); err != nil {
 			// To such a member this piece is one with a wrong checksum.
 			_ = enc.Encode(piece{Fault: err.Error(), CRC: 1}) // without an end the copy fails anyway
 		}
@@ -115,14 +117,14 @@ func (m *Member) writeCopy(enc *gob.Encoder, etcd *server, withLog bool) error {
 	}
 	end := copyEnd{Cluster: etcd.cluster, ClusterID: uint64(etcd.Cluster().ID())}
 	if withLog {
-		log, err := readLog(m.disk.member())
+		log, err := etcddisk.ReadLog(m.disk.member())
 		if err != nil {
 			return err
 		}
-		if err := writeEntries(enc, log.entries); err != nil {
+		if err := writeEntries(enc, log.Entries); err != nil {
 			return err
 		}
-		end.Commit = log.state.GetCommit()
+		end.Commit = log.State.GetCommit()
 	}
 	return enc.Encode(piece{End: &end})
 }
@@ -131,7 +133,7 @@ func (m *Member) writeCopy(enc *gob.Encoder, etcd *server, withLog bool) error {
 // and returns how many bytes of database it received.
 func (m *Member) fetchCopy(ctx context.Context, next step) (size int64, err error) {
 	path := copyPath
-	withLog := next.fresh != (position{})
+	withLog := next.fresh != (etcddisk.Position{})
 	if withLog {
 		path += "?with=log"
 	}
@@ -142,10 +144,10 @@ func (m *Member) fetchCopy(ctx context.Context, next step) (size int64, err erro
 	defer body.Close()
 
 	dir := m.disk.incoming()
-	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(filepath.Dir(databasePath(dir)), 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(filepath.Dir(etcddisk.DatabasePath(dir)), 0o700)); err != nil {
 		return 0, err
 	}
-	file, err := os.OpenFile(databasePath(dir), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(etcddisk.DatabasePath(dir), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return 0, err
 	}
@@ -161,26 +163,26 @@ func (m *Member) fetchCopy(ctx context.Context, next step) (size int64, err erro
 		return size, fmt.Errorf("it now belongs to catalog %s", end.Cluster)
 	}
 
-	vetted, err := m.vet(ctx, offer{path: databasePath(dir), donor: next.donor, clusterID: end.ClusterID, witnessed: !withLog, own: m.own.records})
+	validated, err := m.validate(ctx, offer{path: etcddisk.DatabasePath(dir), donor: next.donor, clusterID: end.ClusterID, witnessed: !withLog, own: m.own.records})
 	if err != nil {
 		return size, err
 	}
-	m.post.expect(vetted.records)
+	m.post.Expect(validated.Records)
 
-	err = withDatabase(dir, func(db database) error {
+	err = etcddisk.WithDatabase(dir, func(db etcddisk.Database) error {
 		if err := m.adopt(db, entries, end, next); err != nil {
 			return err
 		}
-		db.renewBookmark(vetted.state.revision)
+		db.RenewBookmark(validated.State.Revision)
 		return nil
 	})
 	if err == nil && next.lossy {
-		err = m.confess(dir)
+		err = m.recordDataLoss(dir)
 	}
 	if err == nil {
 		err = os.WriteFile(m.disk.marker(dir, stageFounded, next.cluster), nil, 0o600)
 	}
-	return size, errors.Join(err, syncPath(filepath.Dir(databasePath(dir))), syncPath(dir))
+	return size, errors.Join(err, syncPath(filepath.Dir(etcddisk.DatabasePath(dir))), syncPath(dir))
 }
 
 func readCopy(dec *gob.Decoder, database io.Writer) (entries []*raftpb.Entry, end copyEnd, err error) {
@@ -205,8 +207,8 @@ func readCopy(dec *gob.Decoder, database io.Writer) (entries []*raftpb.Entry, en
 }
 
 // adopt gives the donor's database a log that is this member's own.
-func (m *Member) adopt(db database, entries []*raftpb.Entry, end copyEnd, next step) error {
-	members := db.members()
+func (m *Member) adopt(db etcddisk.Database, entries []*raftpb.Entry, end copyEnd, next step) error {
+	members := db.Members()
 	var voters []uint64
 	for _, name := range m.names {
 		if members[name] != nil {
@@ -216,24 +218,24 @@ func (m *Member) adopt(db database, entries []*raftpb.Entry, end copyEnd, next s
 	if len(voters) != len(m.names) || len(members) != len(m.names) {
 		return fmt.Errorf("its catalog's members are not %s", list(m.names))
 	}
-	db.readdress(m.cfg.peerURLs())
+	db.Readdress(m.cfg.peerURLs())
 
 	self := uint64(members[m.cfg.Name].ID)
-	log := raftLog{ids: &pb.Metadata{NodeID: &self, ClusterID: &end.ClusterID}, base: db.applied()}
+	log := etcddisk.RaftLog{IDs: &pb.Metadata{NodeID: &self, ClusterID: &end.ClusterID}, Base: db.Applied()}
 	for _, entry := range entries {
-		if entry.GetIndex() > log.last().Index+1 {
+		if entry.GetIndex() > log.Last().Index+1 {
 			return errors.New("its log moved on during the copy")
-		} else if entry.GetIndex() > log.base.Index {
-			log.entries = append(log.entries, entry)
+		} else if entry.GetIndex() > log.Base.Index {
+			log.Entries = append(log.Entries, entry)
 		}
 	}
-	if log.last().compare(next.fresh) < 0 {
+	if log.Last().Compare(next.fresh) < 0 {
 		return errors.New("its log is not as fresh as it was")
 	}
-	log.state = &raftpb.HardState{
-		Term:   new(max(next.term, log.last().Term)),
-		Vote:   &self, // see forgoVote
-		Commit: new(min(max(end.Commit, log.base.Index), log.last().Index)),
+	log.State = &raftpb.HardState{
+		Term:   new(max(next.term, log.Last().Term)),
+		Vote:   &self, // see ForgoVote
+		Commit: new(min(max(end.Commit, log.Base.Index), log.Last().Index)),
 	}
-	return createLog(m.disk.incoming(), log, voters)
+	return etcddisk.CreateLog(m.disk.incoming(), log, voters)
 }

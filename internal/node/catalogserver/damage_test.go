@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -30,7 +31,7 @@ const (
 )
 
 func (p *process) disk() disk       { return disk{dir: p.Config.Dir, name: p.Config.Name} }
-func (p *process) database() string { return databasePath(p.disk().member()) }
+func (p *process) database() string { return etcddisk.DatabasePath(p.disk().member()) }
 
 func (p *process) holds(text string) bool {
 	data, _ := os.ReadFile(p.database()) // it is away while a copy is installed
@@ -109,7 +110,7 @@ func (c *cluster) damage(p *process, old, wrong []byte) {
 func (c *cluster) awaitExit(p *process) {
 	c.Helper()
 	process := p.cmd.Process
-	defer time.AfterFunc(patience, func() { _ = process.Kill() }).Stop()
+	defer time.AfterFunc(testTimeout, func() { _ = process.Kill() }).Stop()
 	if _ = p.cmd.Wait(); !p.cmd.ProcessState.Exited() {
 		c.Errorf("member %s went on with a damaged disk", p.Config.Name)
 	}
@@ -196,7 +197,7 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 	for name, file := range map[string]func(*process) string{
 		"database": (*process).database,
 		"log": func(p *process) string {
-			return must(filepath.Glob(filepath.Join(walDir(p.disk().member()), "*.wal")))[0]
+			return must(filepath.Glob(filepath.Join(etcddisk.WALDir(p.disk().member()), "*.wal")))[0]
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -313,11 +314,11 @@ func TestALoneMemberWithADamagedDiskWaitsAndDoesNotCrash(t *testing.T) {
 
 func TestALoneMemberWhoseLogIsGoneKeepsItsDatabase(t *testing.T) {
 	for name, lose := range map[string]func(member string){
-		"removed": func(member string) { check(os.RemoveAll(walDir(member))) },
+		"removed": func(member string) { check(os.RemoveAll(etcddisk.WALDir(member))) },
 		"emptied": func(member string) {
-			ids := must(readLog(member)).ids
-			check(os.RemoveAll(walDir(member)))
-			check(createLog(member, raftLog{ids: ids, state: &raftpb.HardState{}}, nil))
+			ids := must(etcddisk.ReadLog(member)).IDs
+			check(os.RemoveAll(etcddisk.WALDir(member)))
+			check(etcddisk.CreateLog(member, etcddisk.RaftLog{IDs: ids, State: &raftpb.HardState{}}, nil))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -343,16 +344,16 @@ func TestALoneMemberWhoseLogIsGoneKeepsItsDatabase(t *testing.T) {
 // etcd creates its database before its log.
 func TestAFoundingThatWasCutShortIsNoDamage(t *testing.T) {
 	d := disk{dir: t.TempDir(), name: "a"}
-	check(os.MkdirAll(filepath.Dir(databasePath(d.member())), 0o700))
-	check(os.WriteFile(databasePath(d.member()), nil, 0o600))
+	check(os.MkdirAll(filepath.Dir(etcddisk.DatabasePath(d.member())), 0o700))
+	check(os.WriteFile(etcddisk.DatabasePath(d.member()), nil, 0o600))
 	if fault := d.examine().fault; fault != nil {
 		t.Errorf("an empty file: %v", fault)
 	}
-	check(backend.NewDefaultBackend(zap.NewNop(), databasePath(d.member())).Close())
+	check(backend.NewDefaultBackend(zap.NewNop(), etcddisk.DatabasePath(d.member())).Close())
 	if fault := d.examine().fault; fault != nil {
 		t.Errorf("a new database: %v", fault)
 	}
-	check(withDatabase(d.member(), func(database) error { return nil }))
+	check(etcddisk.WithDatabase(d.member(), func(etcddisk.Database) error { return nil }))
 	if fault := d.examine().fault; fault != nil {
 		t.Errorf("a database with empty buckets: %v", fault)
 	}
@@ -395,8 +396,8 @@ func TestAMemberIsGuardedAgainAfterASnapshot(t *testing.T) {
 	c.await("a digest of a later write", func() bool {
 		later := c.put("later", nil)
 		time.Sleep(200 * time.Millisecond)
-		found, err := verifyFile(slow.database())
-		return err == nil && found.vouched && found.revision >= int64(later)
+		found, err := etcddisk.VerifyFile(slow.database())
+		return err == nil && found.Verified && found.Revision >= int64(later)
 	})
 	if slow.foundDamage() {
 		t.Fatal("a good disk was blamed")

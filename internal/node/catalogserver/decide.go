@@ -1,9 +1,10 @@
 package catalogserver
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
+
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 // A stage is how far a member's disk has come.
@@ -21,14 +22,6 @@ const (
 	stageLogged        // holds a Raft log
 )
 
-// A position is the last entry of a log.
-type position struct{ Term, Index uint64 }
-
-// compare orders logs by freshness, as a Raft voter does.
-func (p position) compare(q position) int {
-	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
-}
-
 // A report is what a member tells one that is recovering.
 type report struct {
 	Name    string
@@ -39,7 +32,7 @@ type report struct {
 	Led     bool // and knows of a leader; Last and Term are then left out
 	Serving bool // and answers clients
 	Opening bool // or is about to, which an earlier release does not say
-	Last    position
+	Last    etcddisk.Position
 	Term    uint64 // the latest that it has seen
 	// Unproven says that nothing confirms its database's position, and no operator has accepted that.
 	Unproven bool
@@ -63,14 +56,14 @@ const (
 // A step is what a recovering member does next.
 type step struct {
 	action  action
-	reason  string   // for actWait
-	usual   bool     // the wait is part of any first start
-	cluster string   // empty with actAdvance: draw a name
-	term    uint64   // the member must never again vote in this term or an earlier one
-	donor   string   // for actExtend and actCopy
-	fresh   position // the least that the donor's log must reach
-	serving bool     // the donor answers clients
-	lossy   bool     // only an override allows it
+	reason  string            // for actWait
+	usual   bool              // the wait is part of any first start
+	cluster string            // empty with actAdvance: draw a name
+	term    uint64            // the member must never again vote in this term or an earlier one
+	donor   string            // for actExtend and actCopy
+	fresh   etcddisk.Position // the least that the donor's log must reach
+	serving bool              // the donor answers clients
+	lossy   bool              // only an override allows it
 }
 
 func wait(format string, args ...any) step { return step{reason: fmt.Sprintf(format, args...)} }
@@ -91,7 +84,7 @@ const overrideTerms = 1 << 16
 // made since this process started.
 //
 // A committed entry was on a majority of the disks. If only a minority have
-// been lost or put back, some disk still has it, and then so does the freshest
+// been lost or rolled back, some disk still has it, and then so does the freshest
 // log. Which disks are old cannot be known, so all must be heard.
 func decide(names []string, self report, others map[string]report) step {
 	var all []report
@@ -117,7 +110,7 @@ func decide(names []string, self report, others map[string]report) step {
 		} else if r.Cluster != "" {
 			cluster = r
 		}
-		if r.Stage == stageLogged && (logged.Name == "" || r.Last.compare(logged.Last) > 0) {
+		if r.Stage == stageLogged && (logged.Name == "" || r.Last.Compare(logged.Last) > 0) {
 			logged = r
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 var allNames = []string{"a", "b", "c", "d", "e"}
@@ -14,9 +16,9 @@ var allNames = []string{"a", "b", "c", "d", "e"}
 func TestNoMemberStartsWithoutEveryCommittedEntryAndTerm(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		names := allNames[:rapid.SampledFrom([]int{3, 5}).Draw(t, "members")]
-		committed := position{Term: 5, Index: 50}
-		older := rapid.SampledFrom([]position{{1, 3}, {4, 90}, {5, 49}})
-		newer := rapid.SampledFrom([]position{committed, {5, 70}, {6, 51}})
+		committed := etcddisk.Position{Term: 5, Index: 50}
+		older := rapid.SampledFrom([]etcddisk.Position{{Term: 1, Index: 3}, {Term: 4, Index: 90}, {Term: 5, Index: 49}})
+		newer := rapid.SampledFrom([]etcddisk.Position{committed, {Term: 5, Index: 70}, {Term: 6, Index: 51}})
 		reports := map[string]report{}
 		for i, name := range rapid.Permutation(names).Draw(t, "holders") {
 			last := newer.Draw(t, "last")
@@ -51,8 +53,8 @@ func TestNoMemberStartsWithoutEveryCommittedEntryAndTerm(t *testing.T) {
 		}
 
 		next := decide(names, self, others)
-		start := map[action]position{actKeep: self.Last, actExtend: others[next.donor].Last, actCopy: others[next.donor].Last}[next.action]
-		if next.action != actWait && (start.compare(committed) < 0 || next.term < term) {
+		start := map[action]etcddisk.Position{actKeep: self.Last, actExtend: others[next.donor].Last, actCopy: others[next.donor].Last}[next.action]
+		if next.action != actWait && (start.Compare(committed) < 0 || next.term < term) {
 			t.Fatalf("%+v starts from %v, with %v committed and term %d seen", next, start, committed, term)
 		}
 	})
@@ -84,7 +86,7 @@ func TestFoundingAlwaysEndsWithOneCatalog(t *testing.T) {
 						self.Cluster = fmt.Sprint(name, round)
 					}
 				case actFound, actCopy:
-					self = report{Name: name, Cluster: next.cluster, Stage: stageLogged, Running: true, Last: position{1, 3}}
+					self = report{Name: name, Cluster: next.cluster, Stage: stageLogged, Running: true, Last: etcddisk.Position{Term: 1, Index: 3}}
 					for _, other := range names {
 						if latest(other).Stage < stageFounded {
 							t.Fatalf("%s started while the disk of %s could still be taken for a wiped one", name, other)

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 // A disk is a member's folder:
@@ -21,7 +23,7 @@ import (
 //	member/condemned                    an empty file: a majority holds other data
 //	member/suspect                      an empty file: damage was seen, so a copy is better than this
 //	last-damage                         what was last found wrong with this disk
-//	snapshot                            a leader's database while it is vetted
+//	snapshot                            a leader's database while it is validated
 //	incoming/, replaced/                the new and the old member/ while a copy is installed
 type disk struct{ dir, name string }
 
@@ -34,9 +36,6 @@ func (d disk) damageNote() string { return filepath.Join(d.dir, "last-damage") }
 func (d disk) condemned() string  { return filepath.Join(d.member(), "condemned") }
 func (d disk) suspect() string    { return filepath.Join(d.member(), "suspect") }
 func (d disk) replaced() string   { return filepath.Join(d.dir, "replaced") }
-
-func walDir(member string) string       { return filepath.Join(member, "wal") }
-func databasePath(member string) string { return filepath.Join(member, "snap", "db") }
 
 func (d disk) marker(member string, s stage, cluster string) string {
 	return filepath.Join(member, stageNames[s]+"."+cluster+"."+d.name)
@@ -111,58 +110,58 @@ func (d disk) advance(cluster string) error {
 
 // clearLog removes what an interrupted founding left.
 func (d disk) clearLog() error {
-	return errors.Join(os.RemoveAll(walDir(d.member())), os.RemoveAll(filepath.Dir(databasePath(d.member()))))
+	return errors.Join(os.RemoveAll(etcddisk.WALDir(d.member())), os.RemoveAll(filepath.Dir(etcddisk.DatabasePath(d.member()))))
 }
 
 // ownDisk is what a member finds in its folder when it starts.
 type ownDisk struct {
-	log      raftLog
-	database *contents // nil if no log was begun, or if there is a fault
+	log      etcddisk.RaftLog
+	database *etcddisk.Contents // nil if no log was begun, or if there is a fault
 	fault    error
 	// wantsCopy says that an earlier process saw damage, or that a donor's log did not meet this one.
 	wantsCopy bool
-	pending   bool   // database is a leader's snapshot that has yet to be put in place
-	received  suffix // what keep is to append
+	pending   bool            // database is a leader's snapshot that has yet to be put in place
+	received  etcddisk.Suffix // what keep is to append
 }
 
-func (o *ownDisk) records() checksums {
+func (o *ownDisk) records() etcddisk.Checksums {
 	if o.database == nil {
 		return nil
 	}
-	return o.database.records
+	return o.database.Records
 }
 
 // examine reads the whole log and database. It writes nothing, so a disk that is
 // only full never looks damaged.
 func (d disk) examine() *ownDisk {
-	if !fileutil.Exist(walDir(d.member())) {
+	if !fileutil.Exist(etcddisk.WALDir(d.member())) {
 		return d.examineWithoutLog()
 	}
 	if fileutil.Exist(d.condemned()) {
 		return &ownDisk{fault: errors.New("a majority of the members hold other data")}
 	}
-	var database *contents
+	var database *etcddisk.Contents
 	var err error
 	var verifying sync.WaitGroup
-	verifying.Go(func() { database, err = verifyFile(databasePath(d.member())) })
-	log, logFault := readLog(d.member())
+	verifying.Go(func() { database, err = etcddisk.VerifyFile(etcddisk.DatabasePath(d.member())) })
+	log, logFault := etcddisk.ReadLog(d.member())
 	verifying.Wait()
 	if logFault != nil {
 		return &ownDisk{fault: fmt.Errorf("its log: %w", logFault)}
 	}
-	if !log.begun() {
+	if !log.Begun() {
 		return d.examineWithoutLog()
 	}
 
 	// etcd records a leader's snapshot in the log before it puts that database in
 	// place, and after a crash in between it starts from the snapshot's file.
-	pending := filepath.Join(d.member(), "snap", fmt.Sprintf("%016x.snap.db", log.base.Index))
-	isPending := err == nil && database.applied.Index < log.base.Index && fileutil.Exist(pending)
+	pending := filepath.Join(d.member(), "snap", fmt.Sprintf("%016x.snap.db", log.Base.Index))
+	isPending := err == nil && database.Applied.Index < log.Base.Index && fileutil.Exist(pending)
 	if isPending {
-		database, err = verifyFile(pending)
+		database, err = etcddisk.VerifyFile(pending)
 	}
 	if err == nil {
-		err = database.checkAgainst(log)
+		err = database.CheckAgainst(log)
 	}
 	if err != nil {
 		return &ownDisk{fault: fmt.Errorf("its database: %w", err)}
@@ -174,16 +173,16 @@ func (d disk) examine() *ownDisk {
 // a disk that has lost its log, whose database may be the only one left.
 func (d disk) examineWithoutLog() *ownDisk {
 	// etcd creates the file before it writes the first pages.
-	if file, err := os.Stat(databasePath(d.member())); errors.Is(err, fs.ErrNotExist) || err == nil && file.Size() == 0 {
+	if file, err := os.Stat(etcddisk.DatabasePath(d.member())); errors.Is(err, fs.ErrNotExist) || err == nil && file.Size() == 0 {
 		return &ownDisk{}
 	}
-	database, err := verifyFile(databasePath(d.member()))
+	database, err := etcddisk.VerifyFile(etcddisk.DatabasePath(d.member()))
 	if err != nil {
 		return &ownDisk{fault: fmt.Errorf("it has no log, and its database: %w", err)}
 	}
 	// The entries of the first term only name the members.
-	if database.applied.Term > 1 {
-		return &ownDisk{fault: fmt.Errorf("its log is gone, though its database has applied %d entries", database.applied.Index)}
+	if database.Applied.Term > 1 {
+		return &ownDisk{fault: fmt.Errorf("its log is gone, though its database has applied %d entries", database.Applied.Index)}
 	}
 	return &ownDisk{}
 }
@@ -204,7 +203,7 @@ func (d disk) inspect(own *ownDisk, names []string) (report, error) {
 	if errors.Is(own.fault, fs.ErrPermission) {
 		return self, own.fault
 	}
-	nameless := self.Stage != stageFounded && fileutil.Exist(walDir(d.member()))
+	nameless := self.Stage != stageFounded && fileutil.Exist(etcddisk.WALDir(d.member()))
 	if own.fault != nil || nameless {
 		self.Stage, self.Damaged = stageEmpty, true
 		return self, nil
@@ -213,35 +212,35 @@ func (d disk) inspect(own *ownDisk, names []string) (report, error) {
 		return self, nil
 	}
 	// A database that has yet to apply the first entries knows only some.
-	stored := own.database.names()
-	complete := own.database.applied.Term > 1
+	stored := own.database.Names()
+	complete := own.database.Applied.Term > 1
 	if len(stored) > len(names) || complete && !slices.Equal(stored, names) {
 		return self, fmt.Errorf("this catalog was founded by %s, and its members cannot be changed to %s", list(stored), list(names))
 	}
-	self.Stage, self.Last, self.Term = stageLogged, own.log.last(), own.log.state.GetTerm()
+	self.Stage, self.Last, self.Term = stageLogged, own.log.Last(), own.log.State.GetTerm()
 	return self, nil
 }
 
 // keep prepares the member's own log and database for a start. own then has the log as it was left.
 func (d disk) keep(own *ownDisk, term uint64, peerURLs map[string]string) error {
-	settled := own.database.settled(own.log)
-	log, err := extendLog(d.member(), term, own.received)
+	settled := own.database.Settled(own.log)
+	log, err := etcddisk.ExtendLog(d.member(), term, own.received)
 	if err != nil {
 		return err
 	}
 	own.log = log
 	// Opening a database goes through all its pages, so it is left to etcd unless something must change.
-	if at, fits := own.database.bookmarked(log); fits && at == own.database.applied && own.database.isAddressed(peerURLs) && !own.pending {
+	if at, fits := own.database.Bookmarked(log); fits && at == own.database.Applied && own.database.IsAddressed(peerURLs) && !own.pending {
 		return nil
 	}
-	return withDatabase(d.member(), func(db database) error {
-		db.readdress(peerURLs)
+	return etcddisk.WithDatabase(d.member(), func(db etcddisk.Database) error {
+		db.Readdress(peerURLs)
 		// It is another if a leader's snapshot is still to take its place.
-		if db.applied() != own.database.applied {
+		if db.Applied() != own.database.Applied {
 			return nil
 		}
-		db.setApplied(settled)
-		db.renewBookmark(own.database.state.revision)
+		db.SetApplied(settled)
+		db.RenewBookmark(own.database.State.Revision)
 		return nil
 	})
 }

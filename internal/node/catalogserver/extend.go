@@ -17,6 +17,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 // errNeedsCopy means that the donor's log does not go on from this member's.
@@ -25,11 +27,11 @@ var errNeedsCopy = errors.New("the two logs do not meet")
 // anchor returns the newest entry that is known to be committed and holds a request, or zero.
 //
 // Raft takes two logs for the same up to an entry of one term and index. That fails once all disks have been
-// put back, since the terms are then used again. A request's bytes have an id, which no other history repeats.
+// rolled back, since the terms are then used again. A request's bytes have an id, which no other history repeats.
 func (o *ownDisk) anchor() uint64 {
-	for _, entry := range slices.Backward(o.log.entries) {
-		request, isRequest := requestOf(entry)
-		if entry.GetIndex() <= o.committed() && isRequest && request.GetHeader().GetID() > confessionID {
+	for _, entry := range slices.Backward(o.log.Entries) {
+		request, isRequest := etcddisk.RequestOf(entry)
+		if entry.GetIndex() <= o.committed() && isRequest && request.GetHeader().GetID() > dataLossID {
 			return entry.GetIndex()
 		}
 	}
@@ -37,21 +39,21 @@ func (o *ownDisk) anchor() uint64 {
 }
 
 // committed may go by the database, since etcd does not sync its log for a commit alone.
-func (o *ownDisk) committed() uint64 { return max(o.log.state.GetCommit(), o.database.applied.Index) }
+func (o *ownDisk) committed() uint64 { return max(o.log.State.GetCommit(), o.database.Applied.Index) }
 
 // isExtendable reports whether the disk needs nothing but entries.
 func (o *ownDisk) isExtendable() bool {
 	if o.database == nil || o.wantsCopy {
 		return false
 	}
-	return o.database.vouched && o.database.isProven(o.log) && o.anchor() != 0
+	return o.database.Verified && o.database.IsProven(o.log) && o.anchor() != 0
 }
 
 // lacking returns those of a donor's entries that the log must take, in place of any that it has from there on.
 // The donor's begin at the anchor.
 func (o *ownDisk) lacking(donors []*raftpb.Entry) ([]*raftpb.Entry, error) {
 	anchor := o.anchor()
-	own := o.log.entries[anchor-o.log.base.Index-1:]
+	own := o.log.Entries[anchor-o.log.Base.Index-1:]
 	shared := 0
 	for shared < min(len(own), len(donors)) && isSameEntry(own[shared], donors[shared]) {
 		shared++
@@ -68,43 +70,36 @@ func isSameEntry(a, b *raftpb.Entry) bool {
 	return samePlace && a.GetType() == b.GetType() && bytes.Equal(a.GetData(), b.GetData())
 }
 
-// A suffix is what a donor has given, to be appended to this member's log.
-type suffix struct {
-	entries []*raftpb.Entry
-	commit  uint64 // the entries up to here are known to be committed
-	term    uint64 // of the donor's last entry
-}
-
 // fetchSuffix returns errNeedsCopy if no later try would do better.
-func (m *Member) fetchSuffix(ctx context.Context, next step) (suffix, error) {
+func (m *Member) fetchSuffix(ctx context.Context, next step) (etcddisk.Suffix, error) {
 	path := entriesPath + "?from=" + strconv.FormatUint(m.own.anchor(), 10)
-	if next.fresh != (position{}) {
+	if next.fresh != (etcddisk.Position{}) {
 		path += "&with=log"
 	}
 	body, err := m.ask(ctx, http.MethodPost, next.donor, path)
 	// An earlier release answers so too, since it does not know the path.
 	if refusal, ok := errors.AsType[peerRefusal](err); ok && refusal.status == http.StatusNotFound {
-		return suffix{}, errNeedsCopy
+		return etcddisk.Suffix{}, errNeedsCopy
 	} else if err != nil {
-		return suffix{}, err
+		return etcddisk.Suffix{}, err
 	}
 	defer body.Close()
 	entries, end, err := readCopy(gob.NewDecoder(body), io.Discard)
 	if err != nil {
-		return suffix{}, err
+		return etcddisk.Suffix{}, err
 	}
 	if end.Cluster != next.cluster {
-		return suffix{}, fmt.Errorf("it now belongs to catalog %s", end.Cluster)
+		return etcddisk.Suffix{}, fmt.Errorf("it now belongs to catalog %s", end.Cluster)
 	}
 	lacking, err := m.own.lacking(entries)
 	if err != nil {
-		return suffix{}, err
+		return etcddisk.Suffix{}, err
 	}
-	last := raftLog{entries: entries}.last()
-	if last.compare(next.fresh) < 0 {
-		return suffix{}, errors.New("its log is not as fresh as it was")
+	last := etcddisk.RaftLog{Entries: entries}.Last()
+	if last.Compare(next.fresh) < 0 {
+		return etcddisk.Suffix{}, errors.New("its log is not as fresh as it was")
 	}
-	return suffix{entries: lacking, commit: min(end.Commit, last.Index), term: last.Term}, nil
+	return etcddisk.Suffix{Entries: lacking, Commit: min(end.Commit, last.Index), Term: last.Term}, nil
 }
 
 // serveEntries gives this member's log, from an entry on, to one that is recovering. With a leader it
@@ -137,12 +132,12 @@ func (m *Member) serveEntries(w http.ResponseWriter, r *http.Request) {
 
 // loggedFrom returns all entries from an index on, whether or not they are committed.
 func (m *Member) loggedFrom(from uint64) (_ []*raftpb.Entry, end copyEnd, err error) {
-	var log raftLog
+	var log etcddisk.RaftLog
 	if found := m.evidence.Load(); found != nil && found.Stage == stageLogged {
 		log = found.log
 		end.Cluster = found.Cluster
 	} else if etcd := m.etcd.Load(); etcd != nil {
-		log, err = readLog(m.disk.member())
+		log, err = etcddisk.ReadLog(m.disk.member())
 		end.Cluster = etcd.cluster
 		if etcd.led() {
 			// The log may have the new incarnation by now, and the other member would write a second.
@@ -154,11 +149,11 @@ func (m *Member) loggedFrom(from uint64) (_ []*raftpb.Entry, end copyEnd, err er
 	if err != nil {
 		return nil, end, err
 	}
-	if from <= log.base.Index || from > log.last().Index {
+	if from <= log.Base.Index || from > log.Last().Index {
 		return nil, end, errNeedsCopy
 	}
-	end.Commit = log.state.GetCommit()
-	return log.entries[from-log.base.Index-1:], end, nil
+	end.Commit = log.State.GetCommit()
+	return log.Entries[from-log.Base.Index-1:], end, nil
 }
 
 // committedFrom returns the entries from an index on, up to at least a barrier that it commits.
@@ -179,7 +174,7 @@ func (m *Member) committedFrom(ctx context.Context, from uint64) (_ []*raftpb.En
 	if from > end.Commit {
 		return nil, end, errNeedsCopy
 	}
-	entries, err := etcd.recent.storage.Entries(from, end.Commit+1, uint64(m.cfg.CatchUpBytes))
+	entries, err := etcd.recent.Storage.Entries(from, end.Commit+1, uint64(m.cfg.CatchUpBytes))
 	if errors.Is(err, raft.ErrCompacted) || err == nil && from+uint64(len(entries)) <= end.Commit {
 		return nil, end, errNeedsCopy
 	}

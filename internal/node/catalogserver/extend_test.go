@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/tier"
@@ -25,7 +26,7 @@ func (c *cluster) watchForCopy(p *process) (copied func() bool) {
 }
 
 func (p *process) hasLogged(key string) bool {
-	return slices.ContainsFunc(must(readLog(p.disk().member())).entries, func(entry *raftpb.Entry) bool {
+	return slices.ContainsFunc(must(etcddisk.ReadLog(p.disk().member())).Entries, func(entry *raftpb.Entry) bool {
 		return strings.Contains(string(entry.GetData()), store.DefaultPrefix+key)
 	})
 }
@@ -37,10 +38,10 @@ func TestASoundDiskTakesOnlyTheEntriesThatItLacks(t *testing.T) {
 	c.putPrecious()
 	p := c.members[0]
 	c.kill(p)
-	putBack := c.backUp(p)
+	rollBack := c.backUp(p)
 	for _, key := range []string{"missed", "forgotten"} {
 		// The second time the disk is an old one, and the leader remembers how far it had got.
-		putBack()
+		rollBack()
 		copied := c.watchForCopy(p)
 		rev := c.put(key, nil)
 		c.start(p)
@@ -121,14 +122,14 @@ func TestALogIsExtendedOnlyByOneOfTheSameHistory(t *testing.T) {
 		"shorter, of a later term":         {with(2, requestAt(4, 13, 0)), true},
 		"another committed entry":          {with(1, requestAt(4, 12, 0), requestAt(4, 13, 213)), false},
 		"ends before what is committed":    {with(1), false},
-		"the same terms, after a put-back": {with(0, requestAt(2, 11, 211), stored[1], requestAt(3, 13, 213)), false},
+		"the same terms, after a rollback": {with(0, requestAt(2, 11, 211), stored[1], requestAt(3, 13, 213)), false},
 		"nothing":                          {nil, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
 			state := &raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(11))}
-			check(createLog(dir, raftLog{ids: &pb.Metadata{NodeID: new(uint64(7))}, base: position{2, 10}, entries: stored, state: state}, nil))
-			own := &ownDisk{log: must(readLog(dir)), database: &contents{applied: position{3, 12}}}
+			check(etcddisk.CreateLog(dir, etcddisk.RaftLog{IDs: &pb.Metadata{NodeID: new(uint64(7))}, Base: etcddisk.Position{Term: 2, Index: 10}, Entries: stored, State: state}, nil))
+			own := &ownDisk{log: must(etcddisk.ReadLog(dir)), database: &etcddisk.Contents{Applied: etcddisk.Position{Term: 3, Index: 12}}}
 
 			lacking, err := own.lacking(c.donors)
 			if errors.Is(err, errNeedsCopy) == c.meets {
@@ -137,12 +138,12 @@ func TestALogIsExtendedOnlyByOneOfTheSameHistory(t *testing.T) {
 			if !c.meets {
 				return
 			}
-			returned := must(extendLog(dir, 5, suffix{entries: lacking, commit: 13}))
-			for _, log := range []raftLog{returned, must(readLog(dir))} {
-				if !slices.EqualFunc(log.entries, c.donors, isSameEntry) {
-					t.Errorf("the log is %v, and the donor's %v", log.entries, c.donors)
+			returned := must(etcddisk.ExtendLog(dir, 5, etcddisk.Suffix{Entries: lacking, Commit: 13}))
+			for _, log := range []etcddisk.RaftLog{returned, must(etcddisk.ReadLog(dir))} {
+				if !slices.EqualFunc(log.Entries, c.donors, isSameEntry) {
+					t.Errorf("the log is %v, and the donor's %v", log.Entries, c.donors)
 				}
-				if s := log.state; s.GetTerm() != 5 || s.GetVote() != 7 || s.GetCommit() != 13 {
+				if s := log.State; s.GetTerm() != 5 || s.GetVote() != 7 || s.GetCommit() != 13 {
 					t.Errorf("its state is %v", s)
 				}
 			}

@@ -1,43 +1,38 @@
 package catalogserver
 
+// An import founds a catalog with the keys of a cluster that lived in an outside etcd.
+//
+// Each key keeps its revision, since the bucket's marks, log objects and claims name revisions. So to the
+// nodes the move is a restart of their catalog, with all the checks that one has, and no restore.
+// etcd's API cannot set a revision, so the first member writes its folder by itself. The others
+// then copy that, as from any member with the freshest log. See journal/outside-etcd.md.
+
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 )
-
-// An import founds a catalog with the keys of a cluster that lived in an outside etcd.
-//
-// Each key keeps its revision, since the bucket's marks, images and claims name revisions. So to the
-// nodes the move is a restart of their catalog, with all the checks that one has, and no restore.
-// etcd's API cannot set a revision, so the first member writes its folder by itself. The others
-// then copy that, as from any member with the freshest log. See journal/outside-etcd.md.
 
 // importedPrefix begins the name of such a catalog. Members agree on the name before any of them
 // starts a log, so none can start an empty one beside the import.
 const importedPrefix = "imported-"
 
 // importedAt is where the log of an import begins. The first term is for founding by etcd itself.
-var importedAt = position{Term: 2, Index: 1}
+var importedAt = etcddisk.Position{Term: 2, Index: 1}
 
 func isImported(cluster string) bool { return strings.HasPrefix(cluster, importedPrefix) }
 
@@ -90,92 +85,47 @@ func (m *Member) importCluster(ctx context.Context, cluster string) error {
 	}
 
 	dir := m.disk.incoming()
-	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(filepath.Dir(databasePath(dir)), 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(filepath.Dir(etcddisk.DatabasePath(dir)), 0o700)); err != nil {
 		return err
 	}
-	if err := os.WriteFile(databasePath(dir), nil, 0o600); err != nil {
+	if err := os.WriteFile(etcddisk.DatabasePath(dir), nil, 0o600); err != nil {
 		return err
 	}
-	err = withDatabase(dir, func(db database) error {
-		db.found(founders.Members(), voters)
-		return db.fill(records)
+	err = etcddisk.WithDatabase(dir, func(db etcddisk.Database) error {
+		db.Found(founders.Members(), voters, importedAt)
+		return db.Fill(records)
 	})
 	if err != nil {
 		return err
 	}
-	if err := m.vouchForImport(dir); err != nil {
+	if err := m.verifyImport(dir); err != nil {
 		return err
 	}
 
 	self := uint64(founders.MemberByName(m.cfg.Name).ID)
-	log := raftLog{
-		ids:   &pb.Metadata{NodeID: &self, ClusterID: new(uint64(founders.ID()))},
-		base:  importedAt,
-		state: &raftpb.HardState{Term: new(importedAt.Term), Vote: &self, Commit: new(importedAt.Index)},
+	log := etcddisk.RaftLog{
+		IDs:   &pb.Metadata{NodeID: &self, ClusterID: new(uint64(founders.ID()))},
+		Base:  importedAt,
+		State: &raftpb.HardState{Term: new(importedAt.Term), Vote: &self, Commit: new(importedAt.Index)},
 	}
-	if err := createLog(dir, log, voters); err != nil {
+	if err := etcddisk.CreateLog(dir, log, voters); err != nil {
 		return err
 	}
 	if err := os.WriteFile(m.disk.marker(dir, stageFounded, cluster), nil, 0o600); err != nil {
 		return err
 	}
 	m.log.Info("imported the cluster, and sealed it in the outside etcd", "keys", len(records)-1, "revision", revision-1)
-	return errors.Join(syncPath(filepath.Dir(databasePath(dir))), syncPath(dir))
+	return errors.Join(syncPath(filepath.Dir(etcddisk.DatabasePath(dir))), syncPath(dir))
 }
 
-// found writes into an empty database what the first entries of a log would.
-func (db database) found(members []*membership.Member, voters []uint64) {
-	roll := schema.NewMembershipBackend(zap.NewNop(), db)
-	for _, member := range members {
-		roll.MustSaveMemberToBackend(member)
-	}
-	roll.MustSaveClusterVersionToBackend(&version.V3_7)
-	db.setApplied(importedAt)
-
-	tx := db.BatchTx()
-	tx.LockOutsideApply()
-	defer tx.Unlock()
-	schema.MustUnsafeSaveConfStateToBackend(zap.NewNop(), tx, &raftpb.ConfState{Voters: voters})
-	schema.UnsafeSetStorageVersion(tx, &version.V3_7)
-}
-
-// fill stores each record under its own revision, as a compaction up to the newest would have left them.
-func (db database) fill(records []*mvccpb.KeyValue) error {
-	slices.SortStableFunc(records, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
-	tx := db.BatchTx()
-	tx.LockOutsideApply()
-	defer tx.Unlock()
-	tx.UnsafeCreateBucket(schema.Key)
-	var at mvcc.Revision
-	for _, record := range records {
-		if record.ModRevision == at.Main {
-			at.Sub++
-		} else {
-			at = mvcc.Revision{Main: record.ModRevision}
-		}
-		stored, err := proto.Marshal(record)
-		if err != nil {
-			return err
-		}
-		tx.UnsafeSeqPut(schema.Key, mvcc.RevToBytes(at, mvcc.NewRevBytes()), stored)
-	}
-	mvcc.UnsafeSetScheduledCompact(tx, at.Main)
-	mvcc.UnsafeSetFinishedCompact(tx, at.Main)
-	return nil
-}
-
-// vouchForImport verifies the new database, and gives it the digest and the bookmark that a guard would.
-func (m *Member) vouchForImport(member string) error {
-	found, err := verifyFile(databasePath(member))
+// verifyImport verifies the new database, and gives it the digest and the bookmark that a guard would.
+func (m *Member) verifyImport(member string) error {
+	found, err := etcddisk.VerifyFile(etcddisk.DatabasePath(member))
 	if err != nil {
 		return fmt.Errorf("the imported database: %w", err)
 	}
-	return withDatabase(member, func(db database) error {
-		db.renewBookmark(found.state.revision)
-		tx := db.BatchTx()
-		tx.LockOutsideApply()
-		defer tx.Unlock()
-		tx.UnsafePut(schema.Meta, []byte(digestKey), digest{totals: found.totals, applied: importedAt.Index, members: list(m.names)}.encode())
+	return etcddisk.WithDatabase(member, func(db etcddisk.Database) error {
+		db.WriteDigest(found, importedAt, list(m.names))
 		return nil
 	})
 }

@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -114,7 +114,7 @@ func (s source) seal(ctx context.Context) error {
 
 // read returns the cluster's keys, and none of a neighbour's.
 func (s source) read(ctx context.Context) (records []*mvccpb.KeyValue, revision int64, _ error) {
-	for _, family := range backup.OwnKeys() {
+	for _, family := range cataloglog.OwnKeys() {
 		start, end := s.bounds(family)
 		for more := true; more; {
 			asking, cancel := context.WithTimeout(ctx, importTimeout)

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -21,15 +21,15 @@ import (
 // renewTimeout bounds one try at the write. A leader may be replaced while it is on its way.
 const renewTimeout = 2 * time.Second
 
-// proposalPatience is how long a member that starts waits for etcd's own first entry, before it proposes another.
-const proposalPatience = 500 * time.Millisecond
+// proposalTimeout is how long a member that starts waits for etcd's own first entry, before it proposes another.
+const proposalTimeout = 500 * time.Millisecond
 
 // defaultIncarnationKey stands for all, since they are renewed together.
 var defaultIncarnationKey = []byte(store.DefaultPrefix + tarn.IncarnationKey)
 
 // openToClients lets the client port answer, once nodes can tell that the catalog has restarted.
 //
-// Disks that were put back look just as they did, and so a node that was away would go on with them.
+// Disks that were rolled back look just as they did, and so a node that was away would go on with them.
 // But every member has had to restart for that, and none can have found another that was serving. So
 // such a member first sees to it that each cluster's incarnation is rewritten, which every read and commit of a node looks at.
 //
@@ -78,7 +78,7 @@ func (s *server) awaitCurrent(ctx context.Context) bool {
 			return true
 		case <-ctx.Done():
 			return false
-		case <-time.After(proposalPatience):
+		case <-time.After(proposalTimeout):
 		}
 		isFounded := s.ClusterVersion() != nil
 		if isFounded && s.led() && s.commitBarrier(ctx) == nil {
@@ -90,19 +90,19 @@ func (s *server) awaitCurrent(ctx context.Context) bool {
 // hasRenewed reports whether an incarnation was written after all that this member recovered. No disk had
 // that entry, so no node has met the incarnation before. A second one would make all nodes join twice.
 func (s *server) hasRenewed(incarnation []byte) bool {
-	last, _ := s.recent.storage.LastIndex()
+	last, _ := s.recent.Storage.LastIndex()
 	if last <= s.recovered {
 		return false
 	}
-	entries, _ := s.recent.storage.Entries(s.recovered+1, last+1, math.MaxUint64) // none, if etcd has dropped some
-	return slices.ContainsFunc(entries, record{key: defaultIncarnationKey, value: incarnation}.mayBeFromEntry)
+	entries, _ := s.recent.Storage.Entries(s.recovered+1, last+1, math.MaxUint64) // none, if etcd has dropped some
+	return etcddisk.MayPut(entries, defaultIncarnationKey, incarnation)
 }
 
 func prefixesToRenew(etcd *server, joinedServing bool) ([]string, error) {
 	if joinedServing {
 		return []string{store.DefaultPrefix}, nil
 	}
-	return database{etcd.Backend()}.clusterPrefixes()
+	return etcddisk.Database{Backend: etcd.Backend()}.ClusterPrefixes()
 }
 
 // renewIncarnations fails if that of the default prefix is no longer at revision, as when another member was first.

@@ -10,7 +10,7 @@ import (
 	"github.com/tarnhq/tarn/test/tier"
 )
 
-func TestDisksThatArePutBackNeverShowAnIncarnationTwice(t *testing.T) {
+func TestDisksThatAreRolledBackNeverShowAnIncarnationTwice(t *testing.T) {
 	tier.Slow(t)
 	for _, n := range []int{1, 3} {
 		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
@@ -22,16 +22,16 @@ func TestDisksThatArePutBackNeverShowAnIncarnationTwice(t *testing.T) {
 			}
 			for range 2 {
 				c.kill(c.members...)
-				var putBacks []func()
+				var rollBacks []func()
 				for _, p := range c.members {
-					putBacks = append(putBacks, c.backUp(p))
+					rollBacks = append(rollBacks, c.backUp(p))
 				}
 				// The second start finds the very disks that the first did.
-				for _, isPutBack := range []bool{false, true} {
-					if isPutBack {
+				for _, isRolledBack := range []bool{false, true} {
+					if isRolledBack {
 						c.kill(c.members...)
-						for _, putBack := range putBacks {
-							putBack()
+						for _, rollBack := range rollBacks {
+							rollBack()
 						}
 					}
 					c.start(c.members...)

@@ -39,10 +39,10 @@ func (m *Member) maintain(ctx context.Context, etcd *server) error {
 			return errors.New("etcd has stopped")
 		case <-tick.C:
 		}
-		mayHold += etcd.onDisk.count(etcd.recent, m.cfg.CatchUpBytes)
+		mayHold += etcd.onDisk.Count(etcd.recent, m.cfg.CatchUpBytes)
 		// Trimming measures every entry, and Raft stands still meanwhile.
 		if mayHold > m.cfg.CatchUpBytes {
-			mayHold = etcd.recent.trim(m.cfg.CatchUpBytes)
+			mayHold = etcd.recent.Trim(m.cfg.CatchUpBytes)
 		}
 		if err := m.ensureGuard(ctx, etcd); err != nil {
 			return err

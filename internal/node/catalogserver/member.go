@@ -8,11 +8,11 @@
 // that it could have promised before. See recovery.go, extend.go and docs/operate/catalog.md.
 //
 // Nor does it trust the bytes on any disk. It verifies a database before etcd
-// opens it (verify.go, vet.go), checks each record that etcd reads (guard.go),
-// and stops at the first damage, since a restart takes a copy from the others.
+// opens it (disk.go, validate.go), checks each record that etcd reads, and stops at the first damage,
+// since a restart takes a copy from the others. Package etcddisk knows etcd's files and private fields.
 //
 // Members time each other, and one takes over from a leader that is much slower
-// than it would be itself (succession.go, probe.go). One that commits nothing gives up (abdicate.go).
+// than it would be itself (succession.go, probe.go). One that commits nothing steps down (stepdown.go).
 package catalogserver
 
 import (
@@ -35,6 +35,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/phases"
 	"github.com/tarnhq/tarn/internal/node/certs"
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 // DefaultQuotaBytes is the largest database that etcd recommends, and four
@@ -81,8 +82,8 @@ type Member struct {
 
 	own           *ownDisk // what this process found on the disk; only recover uses it
 	joinedServing bool     // recover has caught up from a member that was serving
-	post          guardPost
-	receiving     sync.Mutex // held while a leader's snapshot is spooled and vetted
+	post          etcddisk.GuardPost
+	receiving     sync.Mutex // held while a leader's snapshot is spooled and validated
 	handOvers     rate.Sometimes
 	distrusted    sync.Map     // the names of members that have offered a damaged database
 	lastDamage    atomic.Int64 // when this disk was last found damaged, in Unix seconds
@@ -141,8 +142,8 @@ func (m *Member) Run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return nil
 	}
-	if err != nil && saysOutOfSpace(err.Error()) {
-		return fmt.Errorf("%s: %w", diskIsFull, err)
+	if err != nil && etcddisk.SaysOutOfSpace(err.Error()) {
+		return fmt.Errorf("%s: %w", etcddisk.FullDisk, err)
 	}
 	return err
 }
@@ -201,7 +202,7 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 	})
 	background.Go(func() { fail(m.scrub(ctx, etcd)) })
 	background.Go(func() { m.replaceSlowLeaders(ctx, etcd) })
-	background.Go(func() { m.abdicateWhenStuck(ctx, etcd) })
+	background.Go(func() { m.stepDownWhenStuck(ctx, etcd) })
 	err = m.maintain(ctx, etcd)
 	fail(err)
 	m.waiting.Store(new("stopping: " + err.Error()))

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/tarnhq/tarn/internal/node/certs"
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 const (
@@ -113,11 +114,11 @@ func (m *Member) report() (report, error) {
 	if self.Led {
 		return self, nil
 	}
-	log, err := readLog(m.disk.member())
-	if err == nil && !log.begun() {
+	log, err := etcddisk.ReadLog(m.disk.member())
+	if err == nil && !log.Begun() {
 		return report{}, errors.New("starting etcd")
 	}
-	self.Last, self.Term = log.last(), log.state.GetTerm()
+	self.Last, self.Term = log.Last(), log.State.GetTerm()
 	return self, err
 }
 

@@ -10,46 +10,11 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
+
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
-
-func entryAt(index uint64) []*raftpb.Entry {
-	return []*raftpb.Entry{{Term: new(uint64(2)), Index: &index}}
-}
-
-func stateAt(commit uint64) *raftpb.HardState {
-	return &raftpb.HardState{Term: new(uint64(2)), Commit: &commit}
-}
-
-func snapshotAt(index uint64) *walpb.Snapshot {
-	return &walpb.Snapshot{Term: new(uint64(2)), Index: &index, ConfState: &raftpb.ConfState{Voters: []uint64{1}}}
-}
-
-func writeLog(member string) {
-	log := raftLog{ids: &pb.Metadata{NodeID: new(uint64(1))}, base: position{2, 10}, entries: entryAt(11), state: stateAt(11)}
-	check(createLog(member, log, []uint64{1}))
-}
-
-// A member that wakes from a pause may get the leader's snapshot while it is
-// still taking one of its own.
-func TestALogWhoseSnapshotsAreOutOfOrderCanBeRead(t *testing.T) {
-	member := t.TempDir()
-	writeLog(member)
-	w, _, err := openLog(member, wal.Open)
-	check(errors.Join(err, w.SaveSnapshot(snapshotAt(50)), w.Save(stateAt(50), nil), w.SaveSnapshot(snapshotAt(11)), w.Save(stateAt(51), entryAt(51)), w.Close()))
-
-	if log, err := readLog(member); err != nil || log.last() != (position{2, 51}) {
-		t.Fatal(log.last(), err)
-	}
-	check(forgoVote(member, 2))
-	if all := must(wal.ValidSnapshotEntries(zap.NewNop(), walDir(member))); all[len(all)-1].GetIndex() != 50 {
-		t.Error("etcd would start from the older snapshot, and find a gap")
-	}
-}
 
 func TestADiskThatTakesNoWriteIsNotGivenUpAsDamaged(t *testing.T) {
 	t.Parallel()
@@ -75,7 +40,7 @@ func TestADiskThatTakesNoWriteIsNotGivenUpAsDamaged(t *testing.T) {
 	if self, err := d.inspect(&ownDisk{fault: os.ErrPermission}, []string{"a"}); err == nil {
 		t.Errorf("a disk that may not be read: %+v", self)
 	}
-	check(os.Remove(databasePath(d.member())))
+	check(os.Remove(etcddisk.DatabasePath(d.member())))
 	if self := must(d.inspect(d.examine(), []string{"a"})); !self.Damaged {
 		t.Errorf("a disk without its database: %+v", self)
 	}
@@ -94,10 +59,10 @@ func TestAMemberWhoseLogWasTornByAFullDiskSaysThatItIsFull(t *testing.T) {
 	c.kill(p)
 
 	member := disk{dir: p.Config.Dir}.member()
-	w, log, err := openLog(member, wal.Open)
-	torn := &raftpb.Entry{Term: new(log.last().Term), Index: new(log.last().Index + 1), Data: bytes.Repeat([]byte("torn"), 1000)}
-	check(errors.Join(err, w.Save(log.state, []*raftpb.Entry{torn}), w.Close()))
-	path := must(filepath.Glob(filepath.Join(walDir(member), "*.wal")))[0]
+	w, log, err := etcddisk.OpenLog(member, wal.Open)
+	torn := &raftpb.Entry{Term: new(log.Last().Term), Index: new(log.Last().Index + 1), Data: bytes.Repeat([]byte("torn"), 1000)}
+	check(errors.Join(err, w.Save(log.State, []*raftpb.Entry{torn}), w.Close()))
+	path := must(filepath.Glob(filepath.Join(etcddisk.WALDir(member), "*.wal")))[0]
 	check(os.Truncate(path, int64(bytes.Index(must(os.ReadFile(path)), torn.Data))))
 	check(os.Symlink(alwaysFull, path+".broken"))
 

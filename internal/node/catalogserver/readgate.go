@@ -27,6 +27,7 @@ const minRunningReads = 2
 // A read takes etcd's two steps apart, so that it holds no turn while it waits for the other members. First the member
 // catches up with all that was committed when the read came. Then the read is served from its copy, as a "serializable" one.
 type readGate struct {
+	server   *server
 	caughtUp *catalog.Fresh[struct{}]
 	running  chan struct{}
 }
@@ -42,7 +43,7 @@ func newReadGate(s *server) *readGate {
 		_, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
 		return struct{}{}, err
 	}
-	return &readGate{caughtUp: catalog.NewFresh(catchUp), running: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, minRunningReads))}
+	return &readGate{server: s, caughtUp: catalog.NewFresh(catchUp), running: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, minRunningReads))}
 }
 
 func (g *readGate) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
@@ -58,6 +59,9 @@ func (g *readGate) intercept(ctx context.Context, request any, _ *grpc.UnaryServ
 		defer func() { <-g.running }()
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	if reply, ok := g.server.readUncounted(ctx, read); ok {
+		return reply, nil
 	}
 	for _, op := range slices.Concat(read.Success, read.Failure) {
 		op.GetRequestRange().Serializable = true

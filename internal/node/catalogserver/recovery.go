@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 // while etcd opens its files, or the others would wait for that before they open theirs.
 type evidence struct {
 	report
-	log raftLog
+	log etcddisk.RaftLog
 }
 
 // recover returns, with the name of the cluster, once the disk covers all that
@@ -77,15 +78,15 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 				return next.cluster, err
 			}
 			m.evidence.Store(nil)
-			return next.cluster, m.confess(m.disk.member())
+			return next.cluster, m.recordDataLoss(m.disk.member())
 		case actExtend:
 			m.waiting.Store(new("catching up from " + next.donor))
 			received, err := m.fetchSuffix(ctx, next)
 			if err == nil {
-				m.log.Info("recovered: took the entries that this member lacked", "from", next.donor, "entries", len(received.entries))
+				m.log.Info("recovered: took the entries that this member lacked", "from", next.donor, "entries", len(received.Entries))
 				m.joinedServing = next.serving
 				m.own.received = received
-				return next.cluster, m.keep(max(next.term, received.term))
+				return next.cluster, m.keep(max(next.term, received.Term))
 			}
 			if errors.Is(err, errNeedsCopy) {
 				m.own.wantsCopy = true
@@ -128,14 +129,14 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 
 // keep prepares the member's own disk for a start, and tells the others what it then holds.
 func (m *Member) keep(term uint64) error {
-	m.post.expect(m.own.records())
+	m.post.Expect(m.own.records())
 	if err := m.disk.keep(m.own, term, m.cfg.peerURLs()); err != nil {
 		return err
 	}
 	if before := m.evidence.Load(); before != nil {
 		after := &evidence{report: before.report, log: m.own.log}
-		after.Last = after.log.last()
-		after.Term = after.log.state.GetTerm()
+		after.Last = after.log.Last()
+		after.Term = after.log.State.GetTerm()
 		m.evidence.Store(after)
 	}
 	return nil
@@ -150,7 +151,7 @@ func (m *Member) examine() error {
 	if m.own.fault != nil {
 		_ = m.noteDamage(m.own.fault) // recovery replaces the disk
 	}
-	return m.finishConfession()
+	return m.finishRecordingDataLoss()
 }
 
 // nextStep asks the others and decides.
@@ -175,7 +176,7 @@ func (m *Member) nextStep(ctx context.Context) (step, error) {
 			return foreign(self, other), err
 		}
 		next := step{action: actCopy, cluster: other.Cluster, donor: other.Name, serving: other.Serving}
-		if self.Stage == stageFounded && m.own.isExtendable() && slices.Equal(m.own.database.names(), m.names) {
+		if self.Stage == stageFounded && m.own.isExtendable() && slices.Equal(m.own.database.Names(), m.names) {
 			next.action = actExtend
 		}
 		return next, err
@@ -193,7 +194,7 @@ func (m *Member) nextStep(ctx context.Context) (step, error) {
 		if err != nil {
 			return step{}, fmt.Errorf("folder %s: %w", m.cfg.Dir, err)
 		}
-		self.Unproven = self.Stage == stageLogged && !m.cfg.TrustOldDisk && !m.own.database.isProven(m.own.log)
+		self.Unproven = self.Stage == stageLogged && !m.cfg.TrustOldDisk && !m.own.database.IsProven(m.own.log)
 		m.evidence.Store(&evidence{report: self, log: m.own.log})
 	}
 	self := m.evidence.Load().report

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
-
 	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -21,7 +21,7 @@ import (
 type lag struct {
 	*cluster
 	a, b, c  *process
-	putBack  func() // b's disk, from before the write
+	rollBack func() // b's disk, from before the write
 	revision store.Revision
 }
 
@@ -30,7 +30,7 @@ func newLag(t *testing.T) lag {
 	l.put("early", nil)
 	l.b = l.members[1]
 	l.kill(l.b)
-	l.putBack = l.backUp(l.b)
+	l.rollBack = l.backUp(l.b)
 	l.start(l.b)
 	l.awaitReady(l.members...)
 	l.a, l.c = l.members[0], l.members[2]
@@ -52,7 +52,7 @@ func newLag(t *testing.T) lag {
 		behind = l.c.report()
 		return behind.Running && !behind.Led
 	})
-	for _, entry := range must(readLog(filepath.Join(l.a.Config.Dir, "member"))).entries {
+	for _, entry := range must(etcddisk.ReadLog(filepath.Join(l.a.Config.Dir, "member"))).Entries {
 		if strings.Contains(string(entry.Data), store.DefaultPrefix+"x") && entry.GetIndex() <= behind.Last.Index {
 			t.Fatal("the set-up failed: c has the write")
 		}
@@ -78,7 +78,7 @@ func (l lag) wantWaitingForA(waiting ...*process) {
 func TestWithoutRecoveryAnOldDiskLosesAnAcknowledgedWrite(t *testing.T) {
 	tier.Slow(t)
 	l := newLag(t)
-	l.putBack()
+	l.rollBack()
 	l.b.Unguarded = true
 	l.start(l.b)
 	if l.get("early").Revision == 0 {
@@ -92,8 +92,8 @@ func TestWithoutRecoveryAnOldDiskLosesAnAcknowledgedWrite(t *testing.T) {
 func TestAWriteSurvivesWhenOneOfItsTwoDisksIsLost(t *testing.T) {
 	tier.Slow(t)
 	for name, lose := range map[string]func(lag){
-		"wiped":    func(l lag) { l.b.wipe() },
-		"put back": func(l lag) { l.putBack() },
+		"wiped":       func(l lag) { l.b.wipe() },
+		"rolled back": func(l lag) { l.rollBack() },
 		"damaged": func(l lag) {
 			files := must(filepath.Glob(filepath.Join(l.b.Config.Dir, "member", "wal", "*.wal")))
 			f := must(os.OpenFile(files[0], os.O_WRONLY, 0))
@@ -163,7 +163,7 @@ func TestADestroyedMemberIsReplacedWhileTheOthersServe(t *testing.T) {
 				missed := c.put("missed", nil)
 				c.start(p)
 				c.await("a start", func() bool { return p.report().Running })
-				if got := must(readLog(filepath.Join(p.Config.Dir, "member"))).base.Index; got < uint64(missed) {
+				if got := must(etcddisk.ReadLog(filepath.Join(p.Config.Dir, "member"))).Base.Index; got < uint64(missed) {
 					t.Errorf("%s could vote with entry %d, before it had revision %d", p.Config.Name, got, missed)
 				}
 				c.awaitReady(p)
@@ -204,14 +204,14 @@ func TestTheDiskOfAnotherCatalogIsNeitherUsedNorOverwritten(t *testing.T) {
 	c := startCluster(t, 3)
 	c.kill(c.members...)
 	b := c.members[1]
-	putBack := c.backUp(b)
+	rollBack := c.backUp(b)
 	for _, p := range c.members {
 		p.wipe()
 	}
 	c.start(c.members...)
 	c.awaitReady(c.members...)
 	c.kill(b)
-	putBack()
+	rollBack()
 	c.start(b)
 	c.awaitSays("Move the wrong one away", b)
 }
@@ -250,16 +250,16 @@ func TestAMemberGivesNoSecondVoteInATermThatItForgot(t *testing.T) {
 	c := startCluster(t, 1)
 	c.kill(c.members...)
 	dir := filepath.Join(c.members[0].Config.Dir, "member")
-	before := must(readLog(dir))
-	check(forgoVote(dir, 40))
-	after := must(readLog(dir))
-	if after.state.GetTerm() != 40 || after.state.GetVote() != after.ids.GetNodeID() || after.last() != before.last() {
-		t.Errorf("state %v with log to %v, from %v with log to %v", after.state, after.last(), before.state, before.last())
+	before := must(etcddisk.ReadLog(dir))
+	check(etcddisk.ForgoVote(dir, 40))
+	after := must(etcddisk.ReadLog(dir))
+	if after.State.GetTerm() != 40 || after.State.GetVote() != after.IDs.GetNodeID() || after.Last() != before.Last() {
+		t.Errorf("state %v with log to %v, from %v with log to %v", after.State, after.Last(), before.State, before.Last())
 	}
 }
 
 // Three members cannot serve then, and no safe rule would let them: see
-// journal/bug-a4-one-paused-one-restarted.md.
+// journal/bugs/a4-one-paused-one-restarted.md.
 func TestOneMemberRestartsWhileAnotherIsPaused(t *testing.T) {
 	tier.Slow(t)
 	for _, n := range []int{3, 5} {

@@ -15,27 +15,26 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
 // setPosition changes the number of the last applied entry in a stopped member's database.
 func (p *process) setPosition(change func(index uint64) uint64) {
-	check(withDatabase(p.disk().member(), func(db database) error {
-		at := db.applied()
+	check(etcddisk.WithDatabase(p.disk().member(), func(db etcddisk.Database) error {
+		at := db.Applied()
 		at.Index = change(at.Index)
-		db.setApplied(at)
+		db.SetApplied(at)
 		return nil
 	}))
 }
 
 // entriesWith returns the numbers of the entries in a stopped member's log that contain text.
 func (p *process) entriesWith(text string) (indexes []uint64) {
-	for _, entry := range must(readLog(p.disk().member())).entries {
+	for _, entry := range must(etcddisk.ReadLog(p.disk().member())).Entries {
 		if bytes.Contains(entry.GetData(), []byte(text)) {
 			indexes = append(indexes, entry.GetIndex())
 		}
@@ -62,11 +61,11 @@ func TestADatabaseWhosePositionHasFallenBelowItsLastWriteIsDamaged(t *testing.T)
 // dropBookmark makes a stopped member's database one that an earlier release wrote, and that its operator trusts.
 func (p *process) dropBookmark() {
 	p.Config.TrustOldDisk = true
-	check(withDatabase(p.disk().member(), func(db database) error {
+	check(etcddisk.WithDatabase(p.disk().member(), func(db etcddisk.Database) error {
 		tx := db.BatchTx()
 		tx.LockOutsideApply()
 		defer tx.Unlock()
-		tx.UnsafeDelete(schema.Auth, []byte(bookmarkKey))
+		tx.UnsafeDelete(schema.Auth, []byte(etcddisk.BookmarkKey))
 		return nil
 	}))
 }
@@ -75,43 +74,19 @@ func TestAnEarlierReleasesDatabaseWhosePositionHasFallenByOneIsDamaged(t *testin
 	t.Parallel()
 	p := fallBelowLastWrite(t)
 	p.dropBookmark()
-	check(withDatabase(p.disk().member(), func(db database) error {
-		beforeWrite := db.applied().Index
+	check(etcddisk.WithDatabase(p.disk().member(), func(db etcddisk.Database) error {
+		beforeWrite := db.Applied().Index
 		tx := db.BatchTx()
 		tx.LockOutsideApply()
 		defer tx.Unlock()
-		_, stored := tx.UnsafeRange(schema.Meta, []byte(digestKey), nil, 0)
-		d := must(decodeDigest(stored[0]))
-		d.applied = beforeWrite // as those releases have it
-		tx.UnsafePut(schema.Meta, []byte(digestKey), d.encode())
+		_, stored := tx.UnsafeRange(schema.Meta, []byte(etcddisk.DigestKey), nil, 0)
+		d := must(etcddisk.DecodeDigest(stored[0]))
+		d.Applied = beforeWrite // as those releases have it
+		tx.UnsafePut(schema.Meta, []byte(etcddisk.DigestKey), d.Encode())
 		return nil
 	}))
 	if p.disk().examine().fault == nil {
 		t.Error("it passes, and the write would be applied twice")
-	}
-}
-
-func TestAPositionHasFallenOnlyIfTheLogShowsThatItsNewestRecordCameLater(t *testing.T) {
-	for _, scene := range []struct {
-		applied, later []string // the keys that entries put
-		fallen         bool
-	}{
-		{[]string{"previous"}, []string{"newest"}, true},
-		{[]string{"previous", "other"}, []string{"other", "newest"}, true},
-		{[]string{"previous", "newest"}, []string{"newest"}, false},
-		{[]string{"previous"}, []string{"other"}, false},
-		{[]string{"other"}, []string{"newest"}, false},
-		{nil, []string{"previous", "newest"}, false},
-	} {
-		log := raftLog{base: position{Term: 2, Index: 100}}
-		for _, key := range slices.Concat(scene.applied, scene.later) {
-			log.entries = append(log.entries, &raftpb.Entry{Data: must(proto.Marshal(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte(key)}}))})
-		}
-		c := contents{totals: totals{records: 2}, previous: record{key: []byte("previous")}, newest: record{key: []byte("newest")}}
-		c.applied.Index = log.base.Index + uint64(len(scene.applied))
-		if c.hasFallen(log) != scene.fallen {
-			t.Errorf("%+v", scene)
-		}
 	}
 }
 
@@ -175,7 +150,7 @@ func risePast(t *testing.T, follow func(*cluster, *process), beforeRestart func(
 		written = c.put("between", nil)
 		follow(c, p)
 	})
-	p.setPosition(func(uint64) uint64 { return must(readLog(p.disk().member())).last().Index })
+	p.setPosition(func(uint64) uint64 { return must(etcddisk.ReadLog(p.disk().member())).Last().Index })
 	beforeRestart(p)
 
 	c.start(p)
@@ -186,11 +161,11 @@ func risePast(t *testing.T, follow func(*cluster, *process), beforeRestart func(
 	return nil
 }
 
-func putTwin(c *cluster, _ *process) { c.put("twin-key", nil) }
+func putDuplicate(c *cluster, _ *process) { c.put("twin-key", nil) }
 
-func TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite(t *testing.T) {
+func TestAPositionThatHasRisenPastADuplicateOfTheLastWriteSkipsNoWrite(t *testing.T) {
 	t.Parallel()
-	if err := risePast(t, putTwin, func(*process) {}); err != nil {
+	if err := risePast(t, putDuplicate, func(*process) {}); err != nil {
 		t.Error(err)
 	}
 }
@@ -217,14 +192,14 @@ func TestAPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
 // No rule could tell these disks from sound ones.
 func TestASingleMemberRefusesADiskWithoutABookmark(t *testing.T) {
 	t.Parallel()
-	for _, follow := range []func(*cluster, *process){putTwin, liftAlarm} {
+	for _, follow := range []func(*cluster, *process){putDuplicate, liftAlarm} {
 		c, p := startSettled(t)
 		c.put("twin-key", nil)
 		c.killWithLaggingDatabase(p, func() {
 			c.put("skipped", nil)
 			follow(c, p)
 		})
-		p.setPosition(func(uint64) uint64 { return must(readLog(p.disk().member())).last().Index })
+		p.setPosition(func(uint64) uint64 { return must(etcddisk.ReadLog(p.disk().member())).Last().Index })
 		p.dropBookmark()
 		p.Config.TrustOldDisk = false
 
@@ -246,7 +221,7 @@ func TestDisksWithoutABookmarkWaitUntilAMemberServes(t *testing.T) {
 	c.wantSameData()
 	c.kill(c.members...)
 	freshest := slices.MaxFunc(c.members, func(a, b *process) int {
-		return must(readLog(a.disk().member())).last().compare(must(readLog(b.disk().member())).last())
+		return must(etcddisk.ReadLog(a.disk().member())).Last().Compare(must(etcddisk.ReadLog(b.disk().member())).Last())
 	})
 	for _, p := range c.members {
 		p.dropBookmark()
@@ -274,7 +249,7 @@ func TestABookmarkStillFitsWhenAMemberHasANewAddress(t *testing.T) {
 	c.putPrecious()
 	c.kill(p)
 	check(p.disk().keep(p.disk().examine(), 0, map[string]string{p.Config.Name: "http://127.0.0.1:1"}))
-	if own := p.disk().examine(); own.fault != nil || !own.database.isProven(own.log) {
+	if own := p.disk().examine(); own.fault != nil || !own.database.IsProven(own.log) {
 		t.Errorf("its bookmark does not fit (%v)", own.fault)
 	}
 }
@@ -302,9 +277,9 @@ func TestAnEarlierReleasesPositionThatHasRisenPastAMembersStartSkipsNoWrite(t *t
 	// A single member starts a new term too, which would give the position away. One of three does not.
 	inItsTerm := func(p *process) {
 		p.dropBookmark()
-		last := must(readLog(p.disk().member())).last()
-		check(withDatabase(p.disk().member(), func(db database) error {
-			db.setApplied(last)
+		last := must(etcddisk.ReadLog(p.disk().member())).Last()
+		check(etcddisk.WithDatabase(p.disk().member(), func(db etcddisk.Database) error {
+			db.SetApplied(last)
 			return nil
 		}))
 	}
@@ -313,46 +288,7 @@ func TestAnEarlierReleasesPositionThatHasRisenPastAMembersStartSkipsNoWrite(t *t
 	}
 }
 
-// settledIn returns how many entries of a log a database without a bookmark keeps, if it says that it has
-// applied all. An entry raises or lifts an alarm, or else puts a key. The newest record's is "newest".
-func settledIn(base uint64, hasAlarm bool, entries ...string) uint64 {
-	log := raftLog{base: position{Index: base}}
-	for i, entry := range entries {
-		request := &pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte(entry)}}
-		if action, isAlarm := map[string]pb.AlarmRequest_AlarmAction{"raise": pb.AlarmRequest_ACTIVATE, "lift": pb.AlarmRequest_DEACTIVATE}[entry]; isAlarm {
-			request = &pb.InternalRaftRequest{Alarm: &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}
-		}
-		log.entries = append(log.entries, &raftpb.Entry{Index: new(base + 1 + uint64(i)), Data: must(proto.Marshal(request))})
-	}
-	c := contents{totals: totals{records: 1}, applied: log.last(), newest: record{key: []byte("newest")}, spaceAlarms: map[uint64]bool{1: hasAlarm}}
-	return c.settled(log).Index - base
-}
-
-func TestNoWriteThatAnAlarmMayHaveRefusedIsAppliedWithoutIt(t *testing.T) {
-	for _, scene := range []struct {
-		base     uint64
-		hasAlarm bool
-		entries  []string
-		kept     uint64
-	}{
-		{100, false, []string{"newest", "other", "raise"}, 1},
-		{100, true, []string{"newest", "other", "raise", "other"}, 1},
-		{100, true, []string{"raise", "newest", "other", "lift"}, 2},
-		{100, false, []string{"lift", "newest", "other", "raise", "other", "lift"}, 2},
-		{0, false, []string{"newest", "other", "raise", "other", "lift"}, 1},
-		// The alarm stood, or may have, and the database no longer has it.
-		{0, false, []string{"newest", "raise", "newest", "other", "lift", "other"}, 5},
-		{100, false, []string{"newest", "other", "lift"}, 3},
-		{100, false, []string{"newest", "other", "raise", "lift"}, 4},
-		{100, false, []string{"other", "lift"}, 2},
-	} {
-		if got := settledIn(scene.base, scene.hasAlarm, scene.entries...); got != scene.kept {
-			t.Errorf("%+v: it keeps %d", scene, got)
-		}
-	}
-}
-
-// With a bookmark no guess is needed, whatever alarms and twins the log has.
+// With a bookmark no guess is needed, whatever alarms and duplicates the log has.
 func TestAnEarlierReleasesDiskHasABookmarkBeforeEtcdAppliesAnEntry(t *testing.T) {
 	t.Parallel()
 	c, p := startSettled(t)
@@ -362,18 +298,18 @@ func TestAnEarlierReleasesDiskHasABookmarkBeforeEtcdAppliesAnEntry(t *testing.T)
 		liftAlarm(c, p)
 	})
 	p.dropBookmark()
-	before := p.disk().examine().database.applied
+	before := p.disk().examine().database.Applied
 
 	// The member dies as soon as it has opened its disk, and then its position goes wrong.
 	etcd := must(must(New(p.Config)).openGuarded(t.Context(), must(p.disk().identity()).Cluster))
 	killed := must(os.ReadFile(p.database()))
 	etcd.Cleanup()
 	check(os.WriteFile(p.database(), killed, 0o600))
-	p.setPosition(func(uint64) uint64 { return must(readLog(p.disk().member())).last().Index })
+	p.setPosition(func(uint64) uint64 { return must(etcddisk.ReadLog(p.disk().member())).Last().Index })
 
 	own := p.disk().examine()
 	check(own.fault)
-	if at, fits := own.database.bookmarked(own.log); !fits || at != before || own.database.settled(own.log) != before {
+	if at, fits := own.database.Bookmarked(own.log); !fits || at != before || own.database.Settled(own.log) != before {
 		t.Errorf("the bookmark is at %v, and fits: %v; the database has applied up to %v", at, fits, before)
 	}
 }
@@ -384,8 +320,8 @@ func TestABookmarkThatWasLeftBehindAppliesNoWriteTwice(t *testing.T) {
 	c, p := startSettled(t)
 	c.putPrecious()
 	c.stop(p)
-	if own := p.disk().examine(); own.database.bookmark.at != own.database.applied || own.database.bookmark.state != own.database.state {
-		t.Fatalf("the database is at %v with %v, and its bookmark is %v", own.database.applied, own.database.state, own.database.bookmark)
+	if own := p.disk().examine(); own.database.Bookmark.At != own.database.Applied || own.database.Bookmark.State != own.database.State {
+		t.Fatalf("the database is at %v with %v, and its bookmark is %v", own.database.Applied, own.database.State, own.database.Bookmark)
 	}
 	p.Unguarded = true
 	c.start(p)
@@ -399,53 +335,6 @@ func TestABookmarkThatWasLeftBehindAppliesNoWriteTwice(t *testing.T) {
 	c.start(p)
 	c.awaitReady(p)
 	c.wantKept("unguarded", written)
-}
-
-// A member that was killed before it had caught up again would take its disk for damaged.
-func TestABookmarkThatWasLeftBehindTakesNoPositionBackPastTheDigest(t *testing.T) {
-	log := raftLog{base: position{Term: 2, Index: 10}}
-	for index := range uint64(3) {
-		log.entries = append(log.entries, &raftpb.Entry{Term: &log.base.Term, Index: new(log.base.Index + 1 + index)})
-	}
-	c := contents{totals: totals{records: 1}, applied: log.last(), digest: &digest{applied: 12}, bookmark: &bookmark{at: log.base}}
-	if got := c.settled(log); got.Index != c.digest.applied {
-		t.Error(got)
-	}
-}
-
-func TestOnlyEntriesAfterTheNewestRecordAreAppliedAgain(t *testing.T) {
-	put := func(key, value string) *pb.RequestOp {
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte(value)}}}
-	}
-	remove := func(key, end string) *pb.RequestOp {
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte(end)}}}
-	}
-	txn := func(ops ...*pb.RequestOp) *pb.InternalRaftRequest {
-		inner := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Failure: ops}}}
-		return &pb.InternalRaftRequest{Txn: &pb.TxnRequest{Success: []*pb.RequestOp{inner}}}
-	}
-	written, deleted := record{key: []byte("k"), value: []byte("v")}, record{key: []byte("k"), deleted: true}
-	for name, c := range map[string]struct {
-		newest  record
-		request *pb.InternalRaftRequest
-		again   bool
-	}{
-		"its own put":            {written, txn(put("a", ""), put("k", "v")), false},
-		"a plain put":            {written, &pb.InternalRaftRequest{Put: put("k", "v").GetRequestPut()}, false},
-		"another value":          {written, txn(put("k", "w")), true},
-		"another key":            {written, txn(put("j", "v"), remove("a", "z")), true},
-		"its own deletion":       {deleted, txn(remove("k", "")), false},
-		"a range around it":      {deleted, txn(remove("a", "z")), false},
-		"a range without an end": {deleted, txn(remove("a", "\x00")), false},
-		"a range before it":      {deleted, txn(remove("a", "k"), put("k", "")), true},
-		"the end of its lease":   {deleted, &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 1}}, false},
-		"the end of another":     {written, &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 1}}, true},
-		"the end of an alarm":    {written, &pb.InternalRaftRequest{Alarm: &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE}}, false},
-	} {
-		if got := mayRepeat(&raftpb.Entry{Data: must(proto.Marshal(c.request))}, c.newest); got != c.again {
-			t.Errorf("%s: %v", name, got)
-		}
-	}
 }
 
 // A single member that found no fitting bookmark would need an operator.
@@ -472,7 +361,7 @@ func TestThisReleasesDiskHasABookmarkWheneverItsMemberIsKilled(t *testing.T) {
 	for i := range 30 {
 		time.Sleep(time.Duration(i*i) * time.Millisecond)
 		c.kill(p)
-		if own := p.disk().examine(); own.fault != nil || !own.database.isProven(own.log) {
+		if own := p.disk().examine(); own.fault != nil || !own.database.IsProven(own.log) {
 			t.Fatalf("after kill %d its bookmark does not fit (%v)", i, own.fault)
 		}
 		c.start(p)

@@ -7,9 +7,8 @@ import (
 	"os"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/storage/backend"
-
 	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 const (
@@ -44,7 +43,7 @@ func (m *Member) scrub(ctx context.Context, etcd *server) error {
 
 func (m *Member) scrubDisk(ctx context.Context, etcd *server) error {
 	for try := 1; ; try++ {
-		fault := errors.Join(m.verifyRunning(etcd), verifyLog(m.disk.member()))
+		fault := errors.Join(m.verifyRunning(etcd), etcddisk.VerifyLog(m.disk.member()))
 		if fault == nil {
 			return nil
 		}
@@ -59,42 +58,17 @@ func (m *Member) scrubDisk(ctx context.Context, etcd *server) error {
 
 func (m *Member) verifyRunning(etcd *server) error {
 	database := etcd.Backend()
-	if g := m.post.current(); g == nil || g.Backend != database {
+	if g := m.post.Current(); g == nil || g.Backend != database {
 		return nil // it has just been verified, and is about to get its guard
 	}
 	snapshot := database.Snapshot()
 	defer snapshot.Close()
 
-	c, err := m.verifySnapshot(snapshot)
-	if err == nil && !c.vouched {
+	c, err := etcddisk.VerifySnapshot(m.disk.member(), snapshot)
+	if err == nil && !c.Verified {
 		err = errors.New("its database has lost its digest")
 	}
 	return err
-}
-
-// verifySnapshot reads a running database as of a snapshot, whose pages bbolt
-// leaves alone until it is closed.
-func (m *Member) verifySnapshot(snapshot backend.Snapshot) (*contents, error) {
-	var first firstPage
-	_, _ = snapshot.WriteTo(&first) // which it cuts short
-	meta, err := parseBoltMeta(first)
-	if err != nil {
-		return nil, err
-	}
-	file, err := os.Open(databasePath(m.disk.member()))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return verify(boltFile{file, meta}, nil)
-}
-
-// A firstPage takes the meta page with which a snapshot begins, and no more.
-type firstPage []byte
-
-func (p *firstPage) Write(page []byte) (int, error) {
-	*p = append(*p, page...)
-	return 0, errors.New("enough")
 }
 
 // compare holds this member's records against the others'. That finds what no

@@ -1,6 +1,7 @@
 package catalogserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.uber.org/zap"
+
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 const (
@@ -30,14 +33,18 @@ const (
 	handOverTimeout = time.Second
 )
 
+// defaultCatchUpBytes bounds the catchUpEntries that are held in memory. etcd goes by their
+// number alone, and one can have a MiB: those of a long backlog's checkpoints took 8 GiB.
+const defaultCatchUpBytes = 512 << 20
+
 // A server is this member's etcd.
 type server struct {
 	*etcdserver.EtcdServer
 	cluster   string
 	peers     http.Handler
-	recent    recentLog
+	recent    etcddisk.RecentLog
 	recovered uint64 // the last entry of the log that it was started with
-	onDisk    diskLog
+	onDisk    etcddisk.DiskLog
 	stopping  atomic.Bool
 	open      chan struct{} // closed once the client port may answer: see openToClients
 	closePort func()        // nil until the client port is open
@@ -82,7 +89,7 @@ func embedConfig(cfg Config, cluster string, logger *zap.Logger) (*embed.Config,
 // openServer opens etcd's log and database, but applies no entry yet. Either start or Cleanup must follow.
 func openServer(cfg Config, cluster string, log *slog.Logger) (*server, error) {
 	s := &server{cluster: cluster, open: make(chan struct{})}
-	c, err := embedConfig(cfg, cluster, zap.New(etcdLog{log: log, stopping: &s.stopping}))
+	c, err := embedConfig(cfg, cluster, etcddisk.NewLogger(log, &s.stopping))
 	if err != nil {
 		return nil, err
 	}
@@ -98,11 +105,11 @@ func openServer(cfg Config, cluster string, log *slog.Logger) (*server, error) {
 
 // start lets etcd run. If it fails, etcd is stopped again.
 func (s *server) start(cfg Config) (err error) {
-	if s.recent, err = recentLogOf(s.EtcdServer); err != nil {
+	if s.recent, err = etcddisk.RecentLogOf(s.EtcdServer); err != nil {
 		s.Cleanup()
 		return err
 	}
-	s.recovered, _ = s.recent.storage.LastIndex()
+	s.recovered, _ = s.recent.Storage.LastIndex()
 	s.Start()
 	s.peers = etcdhttp.NewPeerHandler(s.Logger(), s.EtcdServer)
 	if s.closePort, err = s.serveNodes(cfg); err != nil {
@@ -136,4 +143,34 @@ func (s *server) stop() {
 	s.HardStop()
 	s.Stop()
 	<-handedOver
+}
+
+// openGuarded is openServer with a guard, and with a bookmark on the disk. So no entry is applied without
+// a bookmark, also on the disk of an earlier release, and however soon the process is killed.
+func (m *Member) openGuarded(ctx context.Context, cluster string) (*server, error) {
+	etcd, err := openServer(m.cfg, cluster, m.log)
+	if err != nil {
+		return nil, err
+	}
+	// This waits only for a compaction that the last process had left unfinished.
+	for m.post.Current() == nil {
+		if err := cmp.Or(m.ensureGuard(ctx, etcd), context.Cause(ctx)); err != nil {
+			etcd.Cleanup()
+			return nil, err
+		}
+	}
+	etcd.Backend().ForceCommit()
+	return etcd, nil
+}
+
+// snapshotIfDue may be called only by the goroutine that applies entries, which alone uses etcd's flag.
+func (s *server) snapshotIfDue() {
+	if s.onDisk.TakeDue() {
+		s.ForceSnapshot()
+	}
+}
+
+// ensureGuard attaches a guard if etcd's database has none. It may do nothing, and must then be called again.
+func (m *Member) ensureGuard(ctx context.Context, etcd *server) error {
+	return m.post.Attach(ctx, etcd.EtcdServer, etcddisk.GuardConfig{Members: list(m.names), Halt: m.halt, Wrote: etcd.snapshotIfDue})
 }

@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 	handOverEvery = 10 * time.Second
 )
 
-// serveSnapshot vets the database that a leader sends to a member that has
+// serveSnapshot validates the database that a leader sends to a member that has
 // fallen far behind, before etcd gets it.
 func (m *Member) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 	etcd := m.etcd.Load()
@@ -47,7 +49,7 @@ func (m *Member) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 	}
 	// A leader gives up on a slow answer, but its snapshot is as good afterwards.
 	ctx := context.WithoutCancel(r.Context())
-	vetted, err := m.vet(ctx, offer{path: m.disk.spool(), donor: leader.Name, clusterID: uint64(etcd.Cluster().ID()), own: m.ownRecords})
+	validated, err := m.validate(ctx, offer{path: m.disk.spool(), donor: leader.Name, clusterID: uint64(etcd.Cluster().ID()), own: m.ownRecords})
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		m.handOvers.Do(func() { m.seekAnotherLeader(ctx, etcd, leader) })
@@ -60,7 +62,7 @@ func (m *Member) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 	}
 	defer database.Close()
 
-	m.post.expect(vetted.records)
+	m.post.Expect(validated.Records)
 	r = r.WithContext(ctx)
 	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(header), database))
 	etcd.peers.ServeHTTP(w, r)
@@ -93,9 +95,9 @@ func spoolSnapshot(body io.Reader, path string) (header []byte, _ *raftpb.Messag
 	return header, message, errors.Join(err, file.Close())
 }
 
-func (m *Member) ownRecords() checksums {
-	if g := m.post.current(); g != nil {
-		return g.checksums()
+func (m *Member) ownRecords() etcddisk.Checksums {
+	if g := m.post.Current(); g != nil {
+		return g.Checksums()
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -17,7 +18,7 @@ func TestAnAddressOfAnotherCatalogIsLeftAlone(t *testing.T) {
 	stranger := other.members[0]
 	// A client prefers the later term.
 	other.stop(stranger)
-	check(forgoVote(stranger.disk().member(), 1000))
+	check(etcddisk.ForgoVote(stranger.disk().member(), 1000))
 	other.start(stranger)
 	other.put("k", []byte("theirs"))
 	rev := c.put("k", []byte("ours"))
@@ -35,7 +36,7 @@ func TestAnAddressOfAnotherCatalogIsLeftAlone(t *testing.T) {
 	}
 	client := dial()
 
-	ctx, heard := context.WithTimeout(t.Context(), patience)
+	ctx, heard := context.WithTimeout(t.Context(), testTimeout)
 	defer heard()
 	var first string
 	for ctx.Err() == nil {

@@ -35,7 +35,7 @@ func TestRaftCallsWithTheLastGoodCertificate(t *testing.T) {
 
 	cfg := Config{Name: "a", Dir: dir, Listen: freeAddress(), Members: map[string]string{"a": freeAddress()}, TLS: source}
 	settings := must(serverConfig(must(embedConfig(cfg, "cluster", zap.NewNop()))))
-	raft := &http.Client{Transport: must(rafthttp.NewRoundTripper(settings.PeerTLSInfo, patience))}
+	raft := &http.Client{Transport: must(rafthttp.NewRoundTripper(settings.PeerTLSInfo, testTimeout))}
 	shown := func() string {
 		resp, err := raft.Get(peer.URL)
 		if err != nil {

@@ -5,13 +5,10 @@ import (
 	"net/http"
 	"runtime"
 	"strconv"
-	"sync/atomic"
 	"syscall"
 	"testing"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -62,21 +59,6 @@ func TestAKeyThatIsRewrittenDoesNotFillTheMembersMemory(t *testing.T) {
 	c.wantSameData()
 }
 
-// A follower that is paused never finishes taking it.
-func TestALeaderThatSendsItsDatabaseHoldsMoreEntriesButNotAll(t *testing.T) {
-	const entryBytes, entries, usuallyKept = 10, 100, 5
-	l := recentLog{storage: raft.NewMemoryStorage(), sending: new(atomic.Int64)}
-	for index := range uint64(entries) {
-		check(l.storage.Append([]*raftpb.Entry{{Index: new(index + 1), Data: make([]byte, entryBytes)}}))
-	}
-	must(l.storage.CreateSnapshot(entries, &raftpb.ConfState{}, nil))
-
-	l.sending.Store(1)
-	if l.trim(usuallyKept * entryBytes); len(l.coveredAfter(0)) != usuallyKept*sendingSlack {
-		t.Errorf("%d entries are kept", len(l.coveredAfter(0)))
-	}
-}
-
 func TestAMemberThatStartsDoesNotReadEveryLargeEntry(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
@@ -91,8 +73,8 @@ func TestAMemberThatStartsDoesNotReadEveryLargeEntry(t *testing.T) {
 	}
 	c.await("a snapshot that covers most of them", func() bool {
 		c.put("pulse", nil)
-		log, err := readLog(p.disk().member())
-		return err == nil && log.base.Index > writes/2
+		log, err := etcddisk.ReadLog(p.disk().member())
+		return err == nil && log.Base.Index > writes/2
 	})
 	written := c.put("last", nil)
 	c.kill(p)

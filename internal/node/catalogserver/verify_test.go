@@ -13,19 +13,10 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
+	"github.com/tarnhq/tarn/internal/node/etcddisk"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/test/golden"
 	"github.com/tarnhq/tarn/test/tier"
 )
-
-func verifyBytes(data []byte) (*contents, error) {
-	file := bytes.NewReader(data)
-	meta, err := newestBoltMeta(file)
-	if err != nil {
-		return nil, err
-	}
-	return verify(boltFile{file, meta}, checksums{})
-}
 
 // smallDisk has branches, overflow pages, deletions and a lease.
 func smallDisk(t *testing.T) disk {
@@ -48,17 +39,17 @@ func TestNoFlippedBitChangesADatabaseUnnoticed(t *testing.T) {
 	t.Parallel()
 	d := smallDisk(t)
 	// Compare with a copy, in which both meta pages name the same tree. Otherwise a
-	// flip in one makes an earlier database, as if the disk had been put back.
+	// flip in one makes an earlier database, as if the disk had been rolled back.
 	var copied bytes.Buffer
-	check(withDatabase(d.member(), func(db database) error {
+	check(etcddisk.WithDatabase(d.member(), func(db etcddisk.Database) error {
 		snapshot := db.Snapshot()
 		defer snapshot.Close()
 		_, err := snapshot.WriteTo(&copied)
 		return err
 	}))
-	data, log := copied.Bytes(), must(readLog(d.member()))
-	want := must(verifyBytes(data))
-	if !want.vouched {
+	data, log := copied.Bytes(), must(etcddisk.ReadLog(d.member()))
+	want := must(etcddisk.VerifyBytes(data))
+	if !want.Verified {
 		t.Fatal("it has no digest")
 	}
 
@@ -70,20 +61,20 @@ func TestNoFlippedBitChangesADatabaseUnnoticed(t *testing.T) {
 	for bit := 0; bit < 8*len(data); bit += stride {
 		flips++
 		data[bit/8] ^= 1 << (bit % 8)
-		got, err := verifyBytes(data)
+		got, err := etcddisk.VerifyBytes(data)
 		if err == nil {
-			err = got.checkAgainst(log)
+			err = got.CheckAgainst(log)
 		}
 		switch {
 		case err != nil:
 			found++
-		case !maps.Equal(got.records, want.records) || got.totals != want.totals || !maps.Equal(got.members, want.members):
+		case !maps.Equal(got.Records, want.Records) || got.Totals != want.Totals || !maps.Equal(got.Members, want.Members):
 			t.Fatalf("bit %d of byte %d changes the contents", bit%8, bit/8)
-		case got.applied.Index < want.digest.applied || got.applied.Term != want.applied.Term:
-			t.Fatalf("bit %d of byte %d changes the position to %v from %v", bit%8, bit/8, got.applied, want.applied)
-		case bit%os.Getpagesize() < 8*pageHeaderBytes && bit%5 == 0:
+		case got.Applied.Index < want.Digest.Applied || got.Applied.Term != want.Applied.Term:
+			t.Fatalf("bit %d of byte %d changes the position to %v from %v", bit%8, bit/8, got.Applied, want.Applied)
+		case bit%os.Getpagesize() < 8*etcddisk.PageHeaderBytes && bit%5 == 0:
 			opened++
-			wantOpens(t, data, len(want.records))
+			wantOpens(t, data, len(want.Records))
 		}
 		data[bit/8] ^= 1 << (bit % 8)
 	}
@@ -93,14 +84,14 @@ func TestNoFlippedBitChangesADatabaseUnnoticed(t *testing.T) {
 func TestADatabaseThatHasLostItsPositionAndDigestIsDamaged(t *testing.T) {
 	t.Parallel()
 	d := smallDisk(t)
-	db := backend.NewDefaultBackend(zap.NewNop(), databasePath(d.member()))
+	db := backend.NewDefaultBackend(zap.NewNop(), etcddisk.DatabasePath(d.member()))
 	tx := db.BatchTx()
 	tx.LockOutsideApply()
 	tx.UnsafeDeleteBucket(schema.Meta)
 	tx.UnsafeCreateBucket(schema.Meta)
 	tx.Unlock()
 	check(db.Close())
-	if _, err := verifyFile(databasePath(d.member())); err == nil {
+	if _, err := etcddisk.VerifyFile(etcddisk.DatabasePath(d.member())); err == nil {
 		t.Error("it passes")
 	}
 }
@@ -108,9 +99,9 @@ func TestADatabaseThatHasLostItsPositionAndDigestIsDamaged(t *testing.T) {
 func wantOpens(t *testing.T, data []byte, records int) {
 	member := t.TempDir()
 	defer os.RemoveAll(member)
-	check(os.Mkdir(filepath.Dir(databasePath(member)), 0o700))
-	check(os.WriteFile(databasePath(member), data, 0o600))
-	check(withDatabase(member, func(db database) error {
+	check(os.Mkdir(filepath.Dir(etcddisk.DatabasePath(member)), 0o700))
+	check(os.WriteFile(etcddisk.DatabasePath(member), data, 0o600))
+	check(etcddisk.WithDatabase(member, func(db etcddisk.Database) error {
 		return db.ReadTx().UnsafeForEach(schema.Key, func(_, _ []byte) error {
 			records--
 			return nil
@@ -125,43 +116,16 @@ func TestNoFlippedBitOfALogCrashesOrChangesAnEntry(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	d := smallDisk(t)
-	want := must(readLog(d.member()))
-	file := must(os.OpenFile(must(filepath.Glob(filepath.Join(walDir(d.member()), "*.wal")))[0], os.O_RDWR, 0))
+	want := must(etcddisk.ReadLog(d.member()))
+	file := must(os.OpenFile(must(filepath.Glob(filepath.Join(etcddisk.WALDir(d.member()), "*.wal")))[0], os.O_RDWR, 0))
 	defer file.Close()
 	data := make([]byte, 1200)
 	must(file.ReadAt(data, 0))
 	for bit := range 8 * len(data) {
 		must(file.WriteAt([]byte{data[bit/8] ^ 1<<(bit%8)}, int64(bit/8)))
-		if own := d.examine(); own.fault == nil && own.database != nil && own.log.last() != want.last() {
-			t.Errorf("bit %d of byte %d ends the log at %v, not %v", bit%8, bit/8, own.log.last(), want.last())
+		if own := d.examine(); own.fault == nil && own.database != nil && own.log.Last() != want.Last() {
+			t.Errorf("bit %d of byte %d ends the log at %v, not %v", bit%8, bit/8, own.log.Last(), want.Last())
 		}
 		must(file.WriteAt(data[bit/8:][:1], int64(bit/8)))
 	}
-}
-
-func TestDigestFormat(t *testing.T) {
-	want := digest{totals: totals{records: 3, sum: 1 << 33, revision: 90, scheduled: 70, finished: 50}, applied: 120, members: "a, b, c"}
-	golden.Equal(t, "digest.v1", want.encode())
-	if got, err := decodeDigest(golden.File(t, "digest.v1", want.encode())); err != nil || got != want {
-		t.Errorf("got %+v, %v", got, err)
-	}
-}
-
-func TestBookmarkFormat(t *testing.T) {
-	want := bookmark{at: position{Term: 3, Index: 120}, state: state{revision: 90, others: 1 << 33}}
-	golden.Equal(t, "bookmark.v1", want.encode())
-	if got, err := decodeBookmark(golden.File(t, "bookmark.v1", want.encode())); err != nil || got != want {
-		t.Errorf("got %+v, %v", got, err)
-	}
-}
-
-func FuzzStoredBytes(f *testing.F) {
-	f.Add(digest{members: "a"}.encode())
-	f.Fuzz(func(_ *testing.T, data []byte) {
-		_, _ = decodeDigest(digestFormat.Seal(data))
-		_, _ = decodeBookmark(bookmarkFormat.Seal(data))
-		_ = new(record).parseFields(data)
-		walk := treeWalk{visit: func(_, _ []byte) error { return nil }}
-		_ = walk.page(data, 0, nil)
-	})
 }

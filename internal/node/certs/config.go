@@ -47,9 +47,9 @@ func (s *Source) server(auth tls.ClientAuthType, protocols []string) *tls.Config
 		config := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: c.own, ClientAuth: auth, ClientCAs: c.roots, NextProtos: protocols}
 		if auth != tls.NoClientCert {
 			if c.roots == nil {
-				return nil, errors.New("no CA to check nodes against") // the system's would admit strangers
+				return nil, errors.New("no CA to check nodes against") // the system's would admit anybody
 			}
-			// A resumed session could outlive the CA that vouched for it.
+			// A resumed session could outlive the CA that authenticated it.
 			config.VerifyConnection, config.SessionTicketsDisabled = s.verifyNode, true
 		}
 		return config, nil

@@ -9,17 +9,17 @@ import (
 	"time"
 )
 
-// What strangers get at a port that only nodes may use.
+// What unauthenticated clients get at a port that only nodes may use.
 const (
 	// handshakeLimit is how long a caller has to show that it is a node.
 	handshakeLimit = 10 * time.Second
-	// MaxStrangers is how many may be at it at once. It leaves room for every
+	// MaxUnauthenticated is how many may be at it at once. It leaves room for every
 	// node of a large cluster to call in the same instant.
-	MaxStrangers = 1024
+	MaxUnauthenticated = 1024
 )
 
 // ListenForNodes wraps a listener in Mutual, and bounds the callers that have not
-// shown a node's certificate. Nodes are not counted, and with too many strangers
+// shown a node's certificate. Nodes are not counted, and with too many unauthenticated clients
 // the oldest makes way, so that those who connect and wait cannot shut a node out.
 func (s *Source) ListenForNodes(listener net.Listener, protocols ...string) net.Listener {
 	if s == nil {
@@ -32,8 +32,8 @@ type nodeListener struct {
 	net.Listener
 	config *tls.Config
 
-	mu        sync.Mutex
-	strangers list.List // of context.CancelFunc, oldest first
+	mu              sync.Mutex
+	unauthenticated list.List // of context.CancelFunc, oldest first
 }
 
 // Accept begins the handshake, which ends with the connection at the latest. A
@@ -58,14 +58,14 @@ func (l *nodeListener) Accept() (net.Conn, error) {
 func (l *nodeListener) enter(dismiss context.CancelFunc) *list.Element {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.strangers.Len() == MaxStrangers {
-		l.strangers.Remove(l.strangers.Front()).(context.CancelFunc)()
+	if l.unauthenticated.Len() == MaxUnauthenticated {
+		l.unauthenticated.Remove(l.unauthenticated.Front()).(context.CancelFunc)()
 	}
-	return l.strangers.PushBack(dismiss)
+	return l.unauthenticated.PushBack(dismiss)
 }
 
 func (l *nodeListener) leave(place *list.Element) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.strangers.Remove(place).(context.CancelFunc)()
+	l.unauthenticated.Remove(place).(context.CancelFunc)()
 }

@@ -43,7 +43,9 @@ type bands struct {
 	folder    *fold.Folder
 	committer *commit.Committer
 	standing  *standing
+	machine   *machine
 	behind    atomic.Bool
+	short     atomic.Bool
 	untried   atomic.Bool // it has been dealt a band, and has yet to see how long that takes
 
 	lateAt atomic.Pointer[time.Time] // when one of its own rounds last was
@@ -66,10 +68,10 @@ type stint struct {
 	movedAt  time.Time // zero until the band has moved, which is final
 }
 
-func newBands(roster *roster, standing *standing, folder *fold.Folder, committer *commit.Committer, reg prometheus.Registerer) *bands {
+func newBands(roster *roster, standing *standing, machine *machine, folder *fold.Folder, committer *commit.Committer, reg prometheus.Registerer) *bands {
 	auto := promauto.With(reg)
 	return &bands{
-		roster: roster, folder: folder, committer: committer, standing: standing,
+		roster: roster, folder: folder, committer: committer, standing: standing, machine: machine,
 		reported: make(chan struct{}, 1), stints: map[index.Band]*stint{},
 		owned: auto.NewGauge(prometheus.GaugeOpts{Name: "tarn_compactor_bands", Help: "Bands that this compactor folds."}),
 		late:  auto.NewGauge(prometheus.GaugeOpts{Name: "tarn_compactor_bands_behind", Help: "Bands that are folded without a rest."}),
@@ -78,6 +80,10 @@ func newBands(roster *roster, standing *standing, folder *fold.Folder, committer
 
 // Behind reports whether folding needs all that this compactor has.
 func (b *bands) Behind() bool { return b.behind.Load() }
+
+// IsShort reports whether folding needs all that this machine has. The compactor
+// that is late may be another, which shares the machine or could leave it a band.
+func (b *bands) IsShort() bool { return b.short.Load() }
 
 // isPressed reports whether this compactor is behind or may be, or was late so recently that it would be no quicker than another.
 func (b *bands) isPressed() bool {
@@ -107,7 +113,8 @@ func (b *bands) Run(ctx context.Context) {
 			}
 		}
 		d := b.roster.duties()
-		b.standing.observe(d)
+		b.machine.measure()
+		b.standing.observe(d, b.machine.isFull())
 		b.endStints(d)
 		for _, band := range b.startable(d) {
 			ctx, stop := context.WithCancel(ctx)
@@ -126,6 +133,7 @@ func (b *bands) Run(ctx context.Context) {
 			wg.Go(func() { b.roster.publish(ctx, rates) })
 		}
 		b.updateReport(d)
+		b.short.Store(b.machine.isFull() && (b.isPressed() || d.HasOverdue()))
 	}
 }
 
@@ -142,12 +150,12 @@ func (b *bands) endStints(d *duties) {
 		if s.movedAt.IsZero() {
 			s.movedAt = time.Now()
 		}
-		patience := maxOverstay
+		timeout := maxOverstay
 		if b.Behind() {
-			patience = fold.Period
+			timeout = fold.Period
 		}
 		ended := s.progress.Finish()
-		if ended || !isOwn && time.Since(s.movedAt) >= patience {
+		if ended || !isOwn && time.Since(s.movedAt) >= timeout {
 			s.stop()
 			delete(b.stints, band)
 		}
@@ -227,12 +235,16 @@ func (b *bands) updateReport(d *duties) {
 		}
 	}
 	report := crew.Report{Share: b.standing.share(), Bands: slices.Sorted(maps.Keys(b.stints))}
+	worst := fold.OnTime
 	for _, band := range slices.Sorted(maps.Keys(lateness)) {
 		if lateness[band] >= fold.Overdue {
 			report.Overdue = append(report.Overdue, band)
 		}
-		report.Urgent = report.Urgent || lateness[band] == fold.Urgent && d.IsRationSpent()
+		worst = max(worst, lateness[band])
 	}
+	report.Urgent = worst >= fold.Urgent && d.IsRationSpent()
+	// One that stands still is probably broken too, and any machine is better.
+	report.Crowded = worst >= fold.Overdue && worst < fold.Stalled && b.machine.isFull() && d.IsOverloaded()
 	b.report.Store(new(report.Encode()))
 	wake.Notify(b.reported)
 }

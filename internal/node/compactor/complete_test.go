@@ -172,7 +172,7 @@ func TestABackfillEndsThoughNewValuesAreKeptWhole(t *testing.T) {
 		x.want("price", column.Double, 6)
 		x.want("qty", column.Int, 6)
 
-		// Later values fill no column, and take no name away.
+		// Later values fill no column, and make no name unavailable.
 		time.Sleep(2 * time.Minute)
 		x.sendThrice(event)
 		x.settle(func() {

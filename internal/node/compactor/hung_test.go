@@ -17,7 +17,7 @@ import (
 )
 
 // lagBesideAHungNode hangs one node of the store for a minute, with all objects whose names it holds, and returns the worst lag.
-// holds is asked once for each name. Segments are left out: they are read from their twins, which only objstore.S3 does.
+// holds is asked once for each name. Segments are left out: they are read from their copies, which only objstore.S3 does.
 func (s *scene) lagBesideAHungNode(holds func(objstore.Call) bool) (worst time.Duration) {
 	var mu sync.Mutex
 	held := map[string]bool{}

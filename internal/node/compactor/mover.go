@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/crew"
 	"github.com/tarnhq/tarn/internal/state/health"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/fold"
@@ -111,15 +112,31 @@ func (m *mover) take(ctx context.Context) {
 		m.planned = d.planned
 		m.takeable = wish{}
 	}
-	_, turn, ok := d.Take(m.roster.name, d.owners, m.bands.standing.isSpent)
-	if !m.takeable.hasLasted(ok, time.Duration(min(turn, maxTurns))*turnLength) || !m.hasTime(ctx) {
+	_, turn, ok := m.takeFrom(d)
+	turn = min(turn, maxTurns)
+	if m.bands.machine.isFull() { // those with processors to spare come first
+		turn += maxTurns + 1
+	}
+	if !m.takeable.hasLasted(ok, time.Duration(turn)*turnLength) || !m.hasTime(ctx) {
 		return
 	}
 	d = m.roster.duties() // the round may have ended during the probe
-	if next, _, ok := d.Take(m.roster.name, d.owners, m.bands.standing.isSpent); ok {
+	if next, _, ok := m.takeFrom(d); ok {
 		m.storePlan(ctx, d, next, "overdue")
 		m.takeable = wish{}
 	}
+}
+
+// takeFrom is crew.View.Take, with what only this compactor knows.
+func (m *mover) takeFrom(d *duties) (next crew.Plan, turn int, ok bool) {
+	if !m.bands.standing.mayTake() {
+		return nil, 0, false
+	}
+	return d.Take(m.roster.name, d.owners, func(band index.Band) bool {
+		// From one full machine to another, a band would only make others late.
+		pointless := d.Members[d.owners[band]].Crowded && m.bands.machine.isFull()
+		return pointless || m.bands.standing.isSpent(band)
+	})
 }
 
 // hasTime reports whether this compactor could do more. Having nothing to do does not show that: the store may be slow for all.

@@ -176,7 +176,7 @@ func TestIcebergMetadataThatWasLostBeforeATakeoverIsWaitedForOnlyOnce(t *testing
 	})
 }
 
-// Queries fail meanwhile. The bound is the lag that a table is allowed. See journal/bug-v4-damaged-manifests.md.
+// Queries fail meanwhile. The bound is the lag that a table is allowed. See journal/bugs/v4-damaged-manifests.md.
 func TestATableCanBeReadSoonAfterItsManifestIsLost(t *testing.T) {
 	var verdict error
 	play(t, 1, func(s *scene) {

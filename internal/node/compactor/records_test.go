@@ -28,7 +28,7 @@ func TestATopicThatIsUsedAsAQueueKeepsItsLag(t *testing.T) {
 	tier.Slow(t)
 	const (
 		consumers = 16
-		patience  = 8 * time.Second // of a broker, with one request
+		timeout   = 8 * time.Second // of a broker, with one request
 	)
 	for _, brokers := range []int{1, 3} {
 		for _, retentionMs := range []string{"-1", "20000"} {
@@ -43,12 +43,12 @@ func TestATopicThatIsUsedAsAQueueKeepsItsLag(t *testing.T) {
 					}
 
 					var calls sync.WaitGroup
-					defer time.Sleep(patience) // until the queues have rested
+					defer time.Sleep(timeout) // until the queues have rested
 					defer calls.Wait()
 					var busy [consumers]sync.Mutex
 					deleteTo := func(partition int32, start record.Offset) {
 						defer busy[partition].Unlock()
-						ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+						ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
 						defer cancel()
 						if err := queues[int(partition)%brokers].DeleteRecords(ctx, jobs.ID, map[int32]record.Offset{partition: start}); err != nil {
 							s.t.Errorf("DeleteRecords failed: %v", err)

@@ -38,8 +38,8 @@ func TestARepairedFileGetsBackTheCellsThatALaterSchemaDropped(t *testing.T) {
 		s.must(s.store.Put(ctx, object, data))
 		report, err := repair.Run(ctx, repair.Config{Catalog: s.catalog, Store: s.store, Bucket: "tarn"})
 		s.must(err)
-		if len(report.Mended) == 0 {
-			s.t.Fatalf("nothing was mended: %+v", report)
+		if len(report.Repaired) == 0 {
+			s.t.Fatalf("nothing was repaired: %+v", report)
 		}
 		s.filled(2*time.Hour, orders, "m1")
 	})

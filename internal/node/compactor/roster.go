@@ -57,8 +57,9 @@ type roster struct {
 	planned catalog.Revision
 	weights map[index.Band]int64
 	paused  map[topic.ID]bool
-	set     *topic.Set // that current is of, or nil if that is out of date
-	current *duties
+	set     *topic.Set   // that inUse and current are of
+	inUse   []index.Band // those that have partitions
+	current *duties      // nil if it is out of date
 }
 
 type storedReport struct {
@@ -80,7 +81,7 @@ func newRoster(name string, cat catalog.Reader, c *cluster.Cluster, topics *topi
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		apply()
-		r.set = nil
+		r.current = nil
 		wake.Notify(r.wakeBands)
 		wake.Notify(r.wakeMover)
 	}
@@ -174,11 +175,19 @@ func (r *roster) duties() *duties {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if set != r.set {
-		view := crew.View{Plan: r.plan, Weights: map[index.Band]int64{}, Members: r.working()}
-		for _, id := range set.LanesInUse() {
-			view.Weights[index.BandOf(id)] = max(r.weights[index.BandOf(id)], minWeight)
-		}
 		r.set = set
+		r.inUse = nil
+		for _, id := range set.LanesInUse() {
+			r.inUse = append(r.inUse, index.BandOf(id))
+		}
+		r.inUse = slices.Compact(r.inUse)
+		r.current = nil
+	}
+	if r.current == nil {
+		view := crew.View{Plan: r.plan, Weights: map[index.Band]int64{}, Members: r.working()}
+		for _, band := range r.inUse {
+			view.Weights[band] = max(r.weights[band], minWeight)
+		}
 		r.current = &duties{View: view, planned: r.planned, owners: view.Owners(), fittest: view.Fittest()}
 	}
 	return r.current

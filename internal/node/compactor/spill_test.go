@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/lane/lanetest"
@@ -32,7 +33,7 @@ func TestALostSpillIsWrittenAgainWithoutAnOperator(t *testing.T) {
 		orders, idle := s.create("orders", 3, nil), s.create("idle", 3, nil)
 		first := s.start("x")
 		s.send(orders, idle)
-		// The transcript forgets the entries that follow the idle table's last.
+		// The catalog log forgets the entries that follow the idle table's last.
 		for range 20 {
 			s.send(orders)
 			s.checkpointOf(orders)
@@ -42,7 +43,7 @@ func TestALostSpillIsWrittenAgainWithoutAnOperator(t *testing.T) {
 		first.stop()
 		s.must(s.member.Sync(ctx))
 
-		recorder, err := backup.Open(ctx, backup.Config{Catalog: s.catalog, Store: s.store, Cluster: s.member, Logger: slog.Default()})
+		recorder, err := backup.Open(ctx, cataloglog.Config{Catalog: s.catalog, Store: s.store, Cluster: s.member, Logger: slog.Default()}, backup.Witness{})
 		s.must(err)
 		var spills []lane.Spill
 		for range 4 {

@@ -33,6 +33,7 @@ type standing struct {
 	rest     time.Duration
 	riseAt   time.Time // when percent may
 	raisedAt time.Time // when it last did, unless it has fallen since
+	crowded  bool      // its machine was full when it last fell
 }
 
 func newStanding(name string, first *duties) *standing {
@@ -40,7 +41,7 @@ func newStanding(name string, first *duties) *standing {
 }
 
 // observe takes in the newest duties. A compactor's share falls with the part of its load that was taken.
-func (s *standing) observe(d *duties) {
+func (s *standing) observe(d *duties, machineFull bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := s.last
@@ -63,6 +64,7 @@ func (s *standing) observe(d *duties) {
 		}
 	}
 	if lost > 0 {
+		s.crowded = machineFull
 		s.fall(int(int64(s.percent) * kept / (kept + lost)))
 	}
 }
@@ -84,6 +86,13 @@ func (s *standing) share() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.percent
+}
+
+// mayTake reports whether nothing but a full machine has made this compactor slow.
+func (s *standing) mayTake() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.percent == health.FullShare || s.crowded
 }
 
 // isRested reports whether it is time to rise.

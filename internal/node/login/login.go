@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	patience      = 15 * time.Second
+	timeout       = 15 * time.Second
 	maxReplyBytes = 4 << 10
 )
 
@@ -48,7 +48,7 @@ func sealed(ca string, dial DialFunc) DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		socket, err := dial(ctx, network, address)
 		if err != nil {
@@ -85,7 +85,7 @@ func (l Login) Over(dial DialFunc) DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		spare := context.AfterFunc(ctx, func() { conn.Close() })
 		if err := l.enter(conn); !spare() || err != nil {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -60,7 +60,7 @@ func (m *migration) recordOrder(ctx context.Context) error {
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(maxParallelBands)
 	for band := range bands {
-		work.Go(func() error { return backup.RecordOrder(ctx, m.Cluster, m.Store, topics, band) })
+		work.Go(func() error { return recordBandOrder(ctx, m.Cluster, m.Store, topics, band) })
 	}
 	return work.Wait()
 }
@@ -99,7 +99,7 @@ func (m *migration) joinBand(ctx context.Context, band lane.Band) error {
 		txn, err = log.StageUpgrade(ctx, band, &lanes, m.Cluster.NewName())
 	}
 	if damage.Is(err) {
-		return fmt.Errorf("no repair mends this; restore the catalog from the backup that the upgrade took (see docs/operate/recovery.md): %w", err)
+		return fmt.Errorf("no repair fixes this; restore the catalog from the backup that the upgrade took (see docs/operate/recovery.md): %w", err)
 	}
 	if err != nil {
 		return err
@@ -118,11 +118,11 @@ func (m *migration) joinBand(ctx context.Context, band lane.Band) error {
 
 // putBack does what a repair would, which cannot run in the pause.
 func (m *migration) putBack(ctx context.Context, keys ...catalog.Range) error {
-	damaged, err := backup.FindDamage(ctx, m.Cluster.Catalog(), keys...)
+	damaged, err := cataloglog.FindDamage(ctx, m.Cluster.Catalog(), keys...)
 	if err != nil {
 		return err
 	}
-	originals, err := backup.Originals(ctx, m.Cluster, m.Store, damaged)
+	originals, err := cataloglog.Originals(ctx, m.Cluster, m.Store, damaged)
 	if err != nil {
 		return err
 	}

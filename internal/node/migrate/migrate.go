@@ -134,7 +134,7 @@ func (m *migration) advance(ctx context.Context) (done bool, _ error) {
 	case p.Sealed:
 		return false, ErrSealed
 	case !m.bucketChecked:
-		// An image that went into a copy of the bucket would count as stored.
+		// A log object that went into a copy of the bucket would count as stored.
 		err := backup.VerifyNoCopy(ctx, m.Cluster, m.Store)
 		m.bucketChecked = err == nil
 		return false, err

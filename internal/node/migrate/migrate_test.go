@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -149,10 +150,10 @@ func (s *scene) wantRowsKept() {
 func (s *scene) wantEveryEntryInTheBucket() {
 	s.t.Helper()
 	ctx := s.t.Context()
-	found := must(backup.Find(ctx, s.Store, s.Cluster.Identity().ID))
+	found := must(cataloglog.Find(ctx, s.Store, s.Cluster.Identity().ID))
 	id, _ := s.behind.Place(0)
 	var end record.Offset
-	_, _, err := found.Entries(ctx, backup.EntryVisitor{
+	_, _, err := found.Entries(ctx, cataloglog.EntryVisitor{
 		OfBand: func(e *lane.BandEntry) { end = max(end, e.Ends(id)[0]) },
 		OfLane: func(*lane.Entry) {},
 		HasAll: func() bool { return false },
@@ -182,7 +183,7 @@ func (s *scene) wantEverySpillCopied() {
 		s.t.Fatal("the scene has no spill")
 	}
 	for _, spill := range checkpoint.Spills {
-		spare := backup.CopyOf(spill)
+		spare := cataloglog.CopyOf(spill)
 		copied, err := s.Store.Get(ctx, spare.Object, spare.Range)
 		if err != nil || !bytes.Equal(copied, must(s.Store.Get(ctx, spill.Object, spill.Range))) {
 			s.t.Errorf("%s has no copy (%v)", spill.Object, err)
@@ -248,7 +249,7 @@ func TestTheBackupIsOfTheEarlierLevelAndComesBeforeTheFence(t *testing.T) {
 		var backedUp level.Level
 		link.SetHook(func(_ context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
 			if txn.Writes(catalog.Key(cluster.IdentityKey)) {
-				backedUp = must(backup.Find(ctx, s.Store, s.Cluster.Identity().ID)).Level
+				backedUp = must(cataloglog.Find(ctx, s.Store, s.Cluster.Identity().ID)).Level
 			}
 			return send()
 		})
@@ -467,8 +468,8 @@ func TestAnEntryThatIsDamagedInThePauseStopsTheUpgradeUntilItIsBack(t *testing.T
 	fromEachLevelUpTo(t, lastWithoutBands, func(s *scene) {
 		ctx := s.t.Context()
 		newest, err := s.runWithDamageInThePause(func() {
-			for _, image := range s.Store.Objects(backup.Folder) {
-				s.Must(s.Store.Delete(ctx, image.Name))
+			for _, logObject := range s.Store.Objects(cataloglog.Folder) {
+				s.Must(s.Store.Delete(ctx, logObject.Name))
 			}
 		})
 		if err == nil || !strings.Contains(err.Error(), newest.Key) {

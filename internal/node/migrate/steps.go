@@ -5,6 +5,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -34,7 +35,7 @@ var stepsInThePause = []step{
 	{"give each band one commit order", 3, (*migration).joinLanes},
 	{"keep the earlier release from reading any lane", 3, (*migration).markLanes},
 	{"keep the rows that have left the stream", 1, (*migration).keepRowsBelowStarts},
-	{"store the first image of the new level", 5, (*migration).storeImage},
+	{"store the first log object of the new level", 5, (*migration).storeLogObject},
 }
 
 // stepsAfterThePause run beside this release's nodes. What those do by themselves needs no step:
@@ -45,7 +46,7 @@ var stepsAfterThePause = []step{
 	{"copy the spills that tables lack", 5, (*migration).copySpills},
 	{"record the order of the events that tables lack", 5, (*migration).recordOrder},
 	{"record where earlier restores left the history", 3, (*migration).recordForks},
-	{"store an image of the result", 5, (*migration).storeImage},
+	{"store a log object of the result", 5, (*migration).storeLogObject},
 }
 
 // checkStore keeps a cluster from a level at which no broker would run on its store.
@@ -55,7 +56,7 @@ func (m *migration) checkStore(ctx context.Context) error {
 
 // takeBackup fails if a value in the catalog is damaged. The earlier release can still repair that.
 func (m *migration) takeBackup(ctx context.Context) error {
-	_, object, err := backup.Save(ctx, m.Cluster, m.Store)
+	_, object, err := cataloglog.Save(ctx, m.Cluster, m.Store)
 	if err != nil {
 		return err
 	}
@@ -64,13 +65,13 @@ func (m *migration) takeBackup(ctx context.Context) error {
 }
 
 // markBucket also ties catalog and bucket together, which level 1 never did. So from here
-// on a catalog that is put back is refused.
+// on a catalog that is rolled back is refused.
 func (m *migration) markBucket(ctx context.Context) error {
 	return m.Cluster.Mark(ctx)
 }
 
-// storeImage puts into the bucket what the images of earlier levels lack, such as level 1's unfolded events.
-func (m *migration) storeImage(ctx context.Context) error {
+// storeLogObject puts into the bucket what the log objects of earlier levels lack, such as level 1's unfolded events.
+func (m *migration) storeLogObject(ctx context.Context) error {
 	err := backup.Keep(ctx, m.Cluster, m.Store, m.Logger)
 	if damage.Is(err) {
 		m.Logger.Warn("a value in the catalog is damaged; run `tarn repair` after the upgrade", "error", err)
@@ -84,10 +85,10 @@ func (m *migration) sealGenerations(ctx context.Context) error {
 }
 
 func (m *migration) copySpills(ctx context.Context) error {
-	return backup.CopySpills(ctx, m.Cluster, m.Store)
+	return cataloglog.CopySpills(ctx, m.Cluster, m.Store)
 }
 
 // recordForks needs no pause: what nodes repair by themselves takes no row from an unnamed file.
 func (m *migration) recordForks(ctx context.Context) error {
-	return backup.RecordForks(ctx, m.Cluster, m.Store)
+	return RecordForks(ctx, m.Cluster, m.Store)
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -10,7 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// A restore keeps the earlier segments, but the Images that say which offsets their events have are
+// A restore keeps the earlier segments, but the log objects that say which offsets their events have are
 // soon deleted. So it stores those entries in one object, and a repair can use the segments until their release.
 const earlierSuffix = ".entries"
 
@@ -25,9 +26,9 @@ func PutEarlierEntries(ctx context.Context, store objstore.Store, id cluster.Ide
 func putEntries(ctx context.Context, store objstore.Store, object string, entries []*lane.Entry) error {
 	items := make([]catalog.Item, len(entries))
 	for i, e := range entries {
-		items[i] = catalog.Item{Key: e.Lane.After(e.Position - 1).Start, Revision: emptyCatalog, Value: e.Encode()}
+		items[i] = catalog.Item{Key: e.Lane.After(e.Position - 1).Start, Revision: 1, Value: e.Encode()}
 	}
-	return store.Put(ctx, object, encodePart(items))
+	return store.Put(ctx, object, cataloglog.EncodePart(items))
 }
 
 // EarlierEntries returns none if their object is released or damaged. Their positions are of
@@ -43,14 +44,14 @@ func EarlierEntries(ctx context.Context, store objstore.Store, id cluster.Identi
 	return entries, err
 }
 
-// ReadEntries reads an object of PutEarlierEntries or of RecordOrder.
+// ReadEntries reads an object of PutEarlierEntries or of PutOrder.
 func ReadEntries(ctx context.Context, store objstore.Store, object string) (entries []*lane.Entry, _ error) {
-	err := Insist(ctx, func() error {
+	err := damage.Insist(ctx, func() error {
 		data, err := store.Get(ctx, object, objstore.Whole)
 		if err != nil {
 			return err
 		}
-		items, err := decodePart(data)
+		items, err := cataloglog.DecodePart(data)
 		if err == nil {
 			entries, err = lane.DecodeEntries(items)
 		}

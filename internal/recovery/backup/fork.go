@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -35,7 +36,7 @@ type Fork struct {
 	Ends map[topic.ID]index.Offsets `json:"Ends"`
 	// Holes are those that the restore made. An index only counts them, and may be lost.
 	Holes map[topic.ID][]Hole `json:"Holes,omitempty"`
-	// Objects, if there are any, are all that the Fork is about, in order. See RecordForks.
+	// Objects, if there are any, are all that the Fork is about, in order. See migrate.RecordForks.
 	Objects []string `json:"Objects,omitempty"`
 }
 
@@ -62,7 +63,6 @@ const (
 	accountSuffix = ".txt"
 	forksSuffix   = ".forks"
 
-	forkPrefix = "forks/"
 	// forkPieceBytes fits into a transaction. A Fork has some bytes for each partition, so there may be several.
 	forkPieceBytes = catalog.MaxBytes / 4
 )
@@ -70,9 +70,6 @@ const (
 var (
 	forksFormat     = envelope.Format{Tag: "FK", Version: 2, Oldest: 1}
 	forkPieceFormat = envelope.Format{Tag: "FP", Version: 1}
-
-	// ForkKeys hold the Forks of the restores that led to a catalog.
-	ForkKeys = catalog.Prefix(forkPrefix)
 )
 
 func restoreObject(id cluster.Identity, suffix string) string {
@@ -111,7 +108,7 @@ func DecodeForks(data []byte) (forks []Fork, _ error) {
 // ForkItems returns the items of ForkKeys that hold some Forks.
 func ForkItems(forks []Fork) (items []catalog.Item) {
 	for piece := range slices.Chunk(EncodeForks(forks), forkPieceBytes) {
-		items = append(items, catalog.Item{Key: fmt.Sprintf("%s%04x", forkPrefix, len(items)), Value: forkPieceFormat.Seal(piece)})
+		items = append(items, catalog.Item{Key: fmt.Sprintf("%s%04x", cataloglog.ForkKeys.Start, len(items)), Value: forkPieceFormat.Seal(piece)})
 	}
 	return items
 }
@@ -131,7 +128,7 @@ func joinForks(items []catalog.Item) ([]Fork, error) {
 
 // GetForks reads a ForksObject.
 func GetForks(ctx context.Context, store objstore.Store, object string) (forks []Fork, _ error) {
-	err := Insist(ctx, func() error {
+	err := damage.Insist(ctx, func() error {
 		data, err := store.Get(ctx, object, objstore.Whole)
 		if err == nil {
 			forks, err = DecodeForks(data)
@@ -147,30 +144,48 @@ func ReadForks(ctx context.Context, c *cluster.Cluster, store objstore.Store) (_
 	if c.Identity().Restore == "" {
 		return nil, false, nil
 	}
-	view, err := c.Catalog().Read(ctx, catalog.Latest, ForkKeys, cluster.Keys)
+	view, err := c.Catalog().Read(ctx, catalog.Latest, cataloglog.ForkKeys, cluster.Keys)
 	if err != nil {
 		return nil, false, err
 	}
-	return (&Image{Cluster: c.Identity(), Items: slices.Concat(view.Ranges...)}).Forks(ctx, store)
+	return ForksIn(ctx, store, &cataloglog.LogObject{Cluster: c.Identity(), Items: slices.Concat(view.Ranges...)})
 }
 
-// Forks is ReadForks for the catalog that a whole Image is of.
-func (im *Image) Forks(ctx context.Context, store objstore.Store) (forks []Fork, guessed bool, _ error) {
-	if im.Cluster.Restore == "" {
+// ForksIn is ReadForks for the catalog that a whole log object is of.
+func ForksIn(ctx context.Context, store objstore.Store, obj *cataloglog.LogObject) (forks []Fork, guessed bool, _ error) {
+	if obj.Cluster.Restore == "" {
 		return nil, false, nil
 	}
-	forks, err := joinForks(im.In(ForkKeys))
+	forks, err := joinForks(obj.In(cataloglog.ForkKeys))
 	if !damage.Is(err) {
 		return forks, false, err
 	}
 
 	// Earlier releases wrote only the object, or nothing at all.
-	forks, err = GetForks(ctx, store, ForksObject(im.Cluster))
+	forks, err = GetForks(ctx, store, ForksObject(obj.Cluster))
 	if !damage.Is(err) {
 		return forks, false, err
 	}
-	if len(im.In(catalog.Key(cluster.KeptFilesKey))) > 0 {
-		forks = []Fork{{Generation: cluster.DecodeKept(im.In(cluster.Keys))}}
+	if len(obj.In(catalog.Key(cluster.KeptFilesKey))) > 0 {
+		forks = []Fork{{Generation: cluster.DecodeKept(obj.In(cluster.Keys))}}
 	}
 	return forks, true, nil
+}
+
+// HasRestoreWithoutForks reports whether some restore up to an epoch has left only its account.
+func HasRestoreWithoutForks(ctx context.Context, store objstore.Store, upTo cluster.Identity) (bool, error) {
+	objects := map[string]bool{}
+	for object, err := range store.List(ctx, RestoreFolder) {
+		if err != nil {
+			return false, err
+		}
+		objects[object.Name] = true
+	}
+	for object := range objects {
+		epoch, isAccount := epochOf(object, accountSuffix)
+		if isAccount && epoch <= upTo.Epoch && !objects[strings.TrimSuffix(object, accountSuffix)+forksSuffix] {
+			return true, nil
+		}
+	}
+	return false, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -43,7 +44,7 @@ func checkOutside(ctx context.Context, etcd shared) error {
 	prefix := etcd.Prefix()
 	for end := 1; end < len(prefix); end++ {
 		outer, rest := prefix[:end], prefix[end:]
-		if !within(OwnKeys(), rest+cluster.IdentityKey) {
+		if !cataloglog.IsDeclared(rest + cluster.IdentityKey) {
 			continue
 		}
 		identity, err := catalog.Get(ctx, etcd.Under(outer), cluster.IdentityKey)
@@ -59,7 +60,11 @@ func checkOutside(ctx context.Context, etcd shared) error {
 
 // CheckInside returns ErrOverlap if another cluster lives in one of this catalog's families of keys.
 func CheckInside(ctx context.Context, cat catalog.Reader) error {
-	view, err := cat.Read(ctx, catalog.Latest, keysOnly(OwnKeys())...)
+	families := cataloglog.OwnKeys()
+	for i := range families {
+		families[i].KeysOnly = true
+	}
+	view, err := cat.Read(ctx, catalog.Latest, families...)
 	if err != nil {
 		return err
 	}

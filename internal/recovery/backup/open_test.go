@@ -8,14 +8,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// A lackingStart is a node's start on a bucket that lacks the last image and its segment.
+// A lackingStart is a node's start on a bucket that lacks the last log object and its segment.
 type lackingStart struct {
 	*scene
-	other  *node            // has the scene's bucket, and answers no knock until it is run
+	other  *node            // has the scene's bucket, and answers no mark request until it is run
 	bucket *objstore.Faulty // of the node that starts
 	lost   map[string][]byte
 	result chan error
@@ -24,21 +25,21 @@ type lackingStart struct {
 func newLackingStart(t *testing.T, onCopy bool) *lackingStart {
 	s := &lackingStart{scene: newScene(t), lost: map[string][]byte{}, result: make(chan error, 1)}
 	s.other = s.node(false)
-	must(0, s.other.Record(s.ctx))
-	s.append(s.member, 0)
-	must(0, s.other.Record(s.ctx))
+	must(0, s.other.Record(s.Ctx))
+	s.Append(s.Member, 0)
+	must(0, s.other.Record(s.Ctx))
 
-	bucket := s.store
+	bucket := s.Store
 	if onCopy {
 		bucket = objstore.NewMemory()
-		for _, object := range s.store.Objects("") {
-			must(0, bucket.Put(s.ctx, object.Name, must(s.store.Get(s.ctx, object.Name, objstore.Whole))))
+		for _, object := range s.Store.Objects("") {
+			must(0, bucket.Put(s.Ctx, object.Name, must(s.Store.Get(s.Ctx, object.Name, objstore.Whole))))
 		}
 	}
-	for _, name := range must(list(s.ctx, bucket))[0].objects() {
-		if data, err := bucket.Get(s.ctx, name, objstore.Whole); err == nil {
+	for _, name := range must(cataloglog.Newest(s.Ctx, bucket)).Objects {
+		if data, err := bucket.Get(s.Ctx, name, objstore.Whole); err == nil {
 			s.lost[name] = data
-			must(0, bucket.Delete(s.ctx, name))
+			must(0, bucket.Delete(s.Ctx, name))
 		}
 	}
 	s.bucket = objstore.NewFaulty(bucket, 1)
@@ -46,57 +47,57 @@ func newLackingStart(t *testing.T, onCopy bool) *lackingStart {
 }
 
 func (s *lackingStart) begin() {
-	member := must(cluster.Join(s.ctx, s.catalog, s.bucket))
+	member := must(cluster.Join(s.Ctx, s.Catalog, s.bucket))
 	go func() {
-		_, err := Open(s.ctx, Config{Catalog: member.Catalog(), Store: s.bucket, Cluster: member, Logger: quiet})
+		_, err := Open(s.Ctx, cataloglog.Config{Catalog: member.Catalog(), Store: s.bucket, Cluster: member, Logger: quiet}, Witness{})
 		s.result <- err
 	}()
 }
 
 // beginBeside returns once the node has waited a minute for one that is announced under a key.
 func (s *lackingStart) beginBeside(key string) (leave func()) {
-	ctx, leave := context.WithCancel(s.ctx)
-	go s.catalog.Announce(ctx, key, nil, 2*time.Second)
+	ctx, leave := context.WithCancel(s.Ctx)
+	go s.Catalog.Announce(ctx, key, nil, 2*time.Second)
 	synctest.Wait()
 	s.begin()
 	select {
 	case err := <-s.result:
-		s.t.Fatalf("beside %s, which may yet vouch, the start ended with %v", key, err)
+		s.T.Fatalf("beside %s, which may yet confirm the bucket, the start ended with %v", key, err)
 	case <-time.After(time.Minute):
 	}
 	return leave
 }
 
 func (s *lackingStart) want(want error) {
-	s.t.Helper()
+	s.T.Helper()
 	select {
 	case err := <-s.result:
 		if !errors.Is(err, want) {
-			s.t.Errorf("the start ended with %v, want %v", err, want)
+			s.T.Errorf("the start ended with %v, want %v", err, want)
 		}
 	case <-time.After(time.Minute):
-		s.t.Errorf("the node still waits, want %v", want)
+		s.T.Errorf("the node still waits, want %v", want)
 	}
 }
 
-func TestANodeStartsIfWhatItsBucketLackedComesBackDuringItsKnock(t *testing.T) {
+func TestANodeStartsIfWhatItsBucketLackedComesBackDuringItsMarkRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newLackingStart(t, false)
 		s.begin()
 		time.Sleep(time.Second)
 		for name, data := range s.lost {
-			must(0, s.store.Put(s.ctx, name, data))
+			must(0, s.Store.Put(s.Ctx, name, data))
 		}
 		s.want(nil)
 	})
 }
 
-func TestANodeWaitsUntilASilentOneVouchesForItsBucket(t *testing.T) {
+func TestANodeWaitsUntilASilentOneConfirmsItsBucket(t *testing.T) {
 	for _, key := range []string{"routes/broker/1", "compactors/one"} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newLackingStart(t, false)
 			s.beginBeside(key)
-			go func() { _ = s.other.member.Run(s.ctx) }()
+			go func() { _ = s.other.member.Run(s.Ctx) }()
 			s.want(nil)
 		})
 	}
@@ -106,7 +107,7 @@ func TestACopyIsRefusedOnceASilentNodeAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newLackingStart(t, true)
 		s.beginBeside("routes/broker/1")
-		go func() { _ = s.other.member.Run(s.ctx) }()
+		go func() { _ = s.other.member.Run(s.Ctx) }()
 		s.want(cluster.ErrOldBucket)
 	})
 }
@@ -123,7 +124,7 @@ func TestACopyIsRefusedOnceASilentNodeHasGone(t *testing.T) {
 func TestAnAnswerThatCannotBeReadDoesNotEndAStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newLackingStart(t, false)
-		go func() { _ = s.other.member.Run(s.ctx) }()
+		go func() { _ = s.other.member.Run(s.Ctx) }()
 		s.begin()
 		until := time.Now().Add(10 * time.Second)
 		s.bucket.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/base/phases"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -24,34 +25,49 @@ const (
 	maxRolledEntries = catalog.MaxOps / 2
 	maxRolledBytes   = catalog.MaxBytes / 2
 	maxRolledBands   = 16
-	// rolledImageTimeout keeps a store that takes no writes from stopping all reads.
-	rolledImageTimeout = 5 * time.Second
+	// rolledLogObjectTimeout keeps a store that takes no writes from stopping all reads.
+	rolledLogObjectTimeout = 5 * time.Second
 )
 
-// A roller gives a catalog the entries that it may have lost since the last Image.
+// A roller gives a catalog the commits that it may have lost since the last log object. It runs between two eras,
+// when no sequencer can append (see cluster.RollForward).
+//
+// Invariants:
+//
+//   - A band is only ever extended, from its newest entry on, and on the condition that no later one exists. So
+//     nodes that roll forward side by side cannot commit a claim twice.
+//   - It appends only claims, and never makes up an entry. If the bucket proves any other lost commit, it fails
+//     with cluster.ErrLacksEntries, and the catalog is sealed for a restore.
+//   - Damage alone proves no loss. It is passed over, and left to a repair.
 type roller struct {
 	cluster *cluster.Cluster
 	store   objstore.Store
 	log     *slog.Logger
 }
 
-// roll reports whether it has changed the catalog, which the caller must then record.
-// Whether the catalog has lost a claim or never had it, nobody can tell.
-// To commit it is right in both cases, since its producers have never been told "not written".
+// roll commits what the bucket has and the catalog lacks. It reports whether it has changed bands or the ledger of
+// transactions, which the caller must then record.
+//
+// A claim beyond a band's newest entry was either committed and lost, or never committed. Nobody can tell which. To
+// commit it is right in both cases, since its producers have never been told "not written".
 func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.CommitFunc, timer *phases.Timer) (changed bool, _ error) {
-	// A segment or a note that was never confirmed may have reached only one log bucket.
+	// A segment or an offset record that was never confirmed may have reached only one log bucket.
 	ctx = objstore.Lasting(ctx)
+	// First find where the catalog ends in each band. All that was acknowledged beyond that has a claim in a segment.
 	anchor, damaged, err := r.readAnchor(ctx, era)
 	if err != nil {
 		return false, err
 	}
 	timer.End("heads")
-	var notes []objstore.Object
+	// Offset commits and the ledger of transactions have objects of their own. Nothing is served until both searches
+	// have ended, so they run side by side.
+	var records []objstore.Object
 	var search errgroup.Group
 	search.Go(func() (err error) {
-		notes, err = r.searchNotes(ctx, era)
+		records, err = r.searchOffsetRecords(ctx, era)
 		return err
 	})
+	// A listing may be stale. So this also asks for the names that each writer would have used next.
 	found, err := claims.FollowByName(ctx, r.cluster, r.store, anchor)
 	if err := cmp.Or(search.Wait(), err); err != nil {
 		return false, err
@@ -67,15 +83,17 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 		return false, err
 	}
 	topics := topic.ReadableSet(view.Ranges[0])
-	ledgerExtended, err := r.rollNotes(ctx, era, topics, notes, commit)
+	ledgerExtended, err := r.rollOffsetRecords(ctx, era, topics, records, commit)
 	if err != nil {
 		return false, err
 	}
 
+	// Every band is judged before any gets an entry, so none gets one if another proves that a restore is needed.
 	var lacking [][]*lane.BandEntry
 	for band, sequel := range found.Bands {
 		head := anchor.Heads[band]
 		switch {
+		// Either the band's end is unknown, or its entries are not wanted any more.
 		case damaged[band], isDropped(topics, band, head):
 		case sequel.IsProvenBeyond(head):
 			return false, fmt.Errorf("band %d ends at position %d: %w", band, head.Position, cluster.ErrLacksEntries)
@@ -83,7 +101,7 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 			lacking = append(lacking, sequel.Entries)
 		}
 	}
-	r.log.Info("no running node could vouch for the catalog, so it was checked against the newest segments", "bands_behind", len(lacking))
+	r.log.Info("no running node could confirm the catalog, so it was checked against the newest segments", "bands_behind", len(lacking))
 	if len(lacking) == 0 && !ledgerExtended {
 		return false, nil
 	}
@@ -101,7 +119,8 @@ func (r roller) readAnchor(ctx context.Context, era cluster.Era) (_ claims.Ancho
 	if err != nil {
 		return claims.Anchor{}, nil, err
 	}
-	// Too high a horizon would overlook claims, and too low a one would adopt some whose blocks are being deleted.
+	// The search for claims begins at the horizon. Too high a one would overlook claims, and too low a one would
+	// adopt some whose blocks are being deleted.
 	fence := cluster.DecodeFence(view.Ranges[1])
 	fence.Horizon = cmp.Or(cluster.DecodeCheckedHorizon(view.First(0)), fence.Horizon)
 	horizon := fence.OldestSegment()
@@ -139,6 +158,8 @@ func commitClaims(ctx context.Context, bands [][]*lane.BandEntry, commit func(co
 	commits.SetLimit(maxRolledBands)
 	for _, entries := range bands {
 		commits.Go(func() error {
+			// Each transaction follows the one before, and fails if the band has got further meanwhile. So a
+			// roll-forward that is cut short leaves no gap, and the next one goes on from there.
 			for len(entries) > 0 {
 				encoded := encodeSome(entries)
 				if err := commit(ctx, entries[0].Band.Append(entries[0].Position-1, encoded)); err != nil {
@@ -165,14 +186,14 @@ func encodeSome(entries []*lane.BandEntry) (encoded [][]byte) {
 	return encoded
 }
 
-// record stores an Image before anybody is served. A claim of a lost term may still
+// record stores a log object before anybody is served. A claim of a lost term may still
 // land, and a restore would then take that term's opener in place of what was rolled forward.
 func (r roller) record(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, rolledImageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rolledLogObjectTimeout)
 	defer cancel()
 	// The node's own Recorder is waiting for this call to end.
-	err := newRecorder(Config{Catalog: r.cluster.Catalog(), Store: r.store, Cluster: r.cluster, Logger: r.log}).Record(ctx)
-	if err == nil || isFatal(err) {
+	err := cataloglog.RecordOnce(ctx, cataloglog.Config{Catalog: r.cluster.Catalog(), Store: r.store, Cluster: r.cluster, Logger: r.log})
+	if err == nil || cataloglog.IsFatal(err) {
 		return err
 	}
 	r.log.Warn("cannot back up the catalog; will try again", "error", err)

@@ -1,49 +1,21 @@
 package backup
 
 import (
-	"context"
 	"errors"
 	"hash/crc32"
-	"iter"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/state/chain"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
+	"github.com/tarnhq/tarn/internal/state/cataloglog/logtest"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
 )
-
-// staleStore lists only the objects that it had at some moment. It answers all else truly.
-type staleStore struct {
-	objstore.Store
-	had map[string]bool
-}
-
-func (s *scene) listingAsOfNow() staleStore {
-	stale := staleStore{Store: s.store, had: map[string]bool{}}
-	for _, object := range s.store.Objects("") {
-		stale.had[object.Name] = true
-	}
-	return stale
-}
-
-func (s staleStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
-	return func(yield func(objstore.Object, error) bool) {
-		for object, err := range s.Store.List(ctx, prefix) {
-			// A node does not start where it cannot see its own marks.
-			isShown := s.had[object.Name] || strings.HasPrefix(object.Name, cluster.Folder)
-			if isShown && !yield(object, err) {
-				return
-			}
-		}
-	}
-}
 
 // acknowledgeInChain commits one claim, whose segment is stored as a broker's is.
 func (c *claimer) acknowledgeInChain(late bool) { c.commit(c.claimInChain(late)) }
@@ -52,18 +24,18 @@ func (c *claimer) claimInChain(late bool) *lane.BandEntry {
 	name := c.node.member.NewSegmentName(late)
 	e := must(c.tip.Claim(uint64(c.era), name, 0, nil)).Witnessing(c.committed)
 	data := segment.AppendTrailer(nil, [][]byte{e.Encode()})
-	return e.WithCopy(must(c.node.member.PutSegment(c.ctx, c.store, name, data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))))
+	return e.WithCopy(must(c.node.member.PutSegment(c.Ctx, c.Store, name, data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))))
 }
 
 func TestARollForwardFindsTheSegmentsThatAStaleListingHides(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newScene(t).newClaimer(0)
 		c.acknowledgeInChain(false)
-		old, stale := catalogtest.Copy(t, c.catalog), c.listingAsOfNow()
+		old, stale := catalogtest.Copy(t, c.Catalog), c.ListingAsOfNow()
 		for i := range 30 {
 			if i%10 == 0 {
-				c.tick(0)
-				must(0, c.node.member.Sync(c.ctx))
+				c.Tick(0)
+				must(0, c.node.member.Sync(c.Ctx))
 			}
 			c.acknowledgeInChain(i%7 == 0)
 		}
@@ -75,9 +47,9 @@ func TestARollForwardFindsTheSegmentsThatAStaleListingHides(t *testing.T) {
 func TestAStaleListingHidesNoWriterThatIsNewer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newScene(t).newClaimer(0)
-		beforeWriter, stale := catalogtest.Copy(t, c.catalog), c.listingAsOfNow()
+		beforeWriter, stale := catalogtest.Copy(t, c.Catalog), c.ListingAsOfNow()
 		c.acknowledgeInChain(false)
-		afterWriter := catalogtest.Copy(t, c.catalog)
+		afterWriter := catalogtest.Copy(t, c.Catalog)
 		c.acknowledgeInChain(false)
 
 		if _, err := c.startOn(beforeWriter, stale); !errors.Is(err, cluster.ErrMismatch) {
@@ -86,7 +58,7 @@ func TestAStaleListingHidesNoWriterThatIsNewer(t *testing.T) {
 		if _, err := c.startOn(afterWriter, stale); err == nil || errors.Is(err, cluster.ErrMismatch) {
 			t.Errorf("with a listing from before the writer, a node should wait, and got %v", err)
 		}
-		must(c.startOn(afterWriter, c.store))
+		must(c.startOn(afterWriter, c.Store))
 		c.wantTip(afterWriter)
 	})
 }
@@ -98,121 +70,57 @@ func TestAStaleListingHidesNoWriterWhoseListedLinksAreSwept(t *testing.T) {
 		member := c.node.member
 		c.acknowledgeInChain(false)
 		for range 3 {
-			c.tick(0)
+			c.Tick(0)
 		}
-		must(0, member.Sync(c.ctx))
-		must(0, c.node.Record(c.ctx))
-		stale := c.listingAsOfNow()
+		must(0, member.Sync(c.Ctx))
+		must(0, c.node.Record(c.Ctx))
+		stale := c.ListingAsOfNow()
 
 		claim := c.claimInChain(false)
-		spent := must(member.SpentLinks(c.ctx, c.store, must(member.Fence(c.ctx)).Horizon))
-		must(0, c.node.Record(c.ctx))
-		must(0, c.store.Delete(c.ctx, spent...))
-		old := catalogtest.Copy(t, c.catalog)
+		spent := must(member.SpentLinks(c.Ctx, c.Store, must(member.Fence(c.Ctx)).Horizon))
+		must(0, c.node.Record(c.Ctx))
+		must(0, c.Store.Delete(c.Ctx, spent...))
+		old := catalogtest.Copy(t, c.Catalog)
 		c.commit(claim)
 
 		// To wait for a newer listing is right too.
 		if _, err := c.startOn(old, stale); err != nil {
-			must(c.startOn(old, c.store))
+			must(c.startOn(old, c.Store))
 		}
 		c.wantTip(old)
 	})
 }
 
-func TestAStaleListingHidesNoConfirmedChange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		n := s.node(false)
-		must(0, n.Record(s.ctx))
-		old, stale := catalogtest.Copy(t, s.catalog), s.listingAsOfNow()
-		for range 3 {
-			s.change(n.member)
-			must(n.step(s.ctx))
-		}
-		if _, err := s.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
-			t.Errorf("the old catalog passes: %v", err)
-		}
-	})
-}
-
-// A group's first commit has no note, and any other's may have failed.
-func TestAStaleListingHidesNoCommitThatOnlyAnImageHas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		n := s.node(false)
-		must(0, n.Record(s.ctx))
-		old, stale := catalogtest.Copy(t, s.catalog), s.listingAsOfNow()
-		s.saveOffset(n.member, 10)
-		must(n.step(s.ctx))
-		if _, err := s.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
-			t.Errorf("the old catalog passes: %v", err)
-		}
-	})
-}
-
-func TestAStaleListingHidesNoTermThatAnImageHas(t *testing.T) {
+func TestAStaleListingHidesNoTermThatALogObjectHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newScene(t).newClaimer(0)
-		old, stale := catalogtest.Copy(t, c.catalog), c.listingAsOfNow()
+		old, stale := catalogtest.Copy(t, c.Catalog), c.ListingAsOfNow()
 		c.open()
-		must(c.node.copyEntries(c.ctx, 0))
+		must(0, c.node.RecordEntries(c.Ctx))
 		if _, err := c.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
 			t.Errorf("the old catalog passes: %v", err)
 		}
 	})
 }
 
-func TestAnImageGivesAwayACatalogThoughItsNumberedStampIsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		n := s.node(false)
-		must(0, n.Record(s.ctx))
-		old := catalogtest.Copy(t, s.catalog)
-		s.change(n.member)
-		must(n.step(s.ctx))
-		for _, object := range s.store.Objects(chain.Folder) {
-			must(0, s.store.Delete(s.ctx, object.Name))
-		}
-		if _, err := s.startOn(old, s.store); !errors.Is(err, cluster.ErrMismatch) {
-			t.Errorf("the old catalog passes: %v", err)
-		}
-	})
-}
-
-func TestABackupShowsWithoutAListing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		n := s.node(false)
-		must(0, n.Record(s.ctx))
-		old := catalogtest.Copy(t, s.catalog)
-		before := must(cluster.Join(s.ctx, old, s.store))
-		must(0, n.backUp(s.ctx, false))
-
-		// Its mark would give the catalog away too, but only a listing finds that.
-		if err := before.VerifyReached(s.ctx, must(before.NumberedRevision(s.ctx, s.store))); !errors.Is(err, cluster.ErrMismatch) {
-			t.Errorf("the old catalog passes: %v", err)
-		}
-	})
-}
-
-// An Image that has only claims gets no numbered stamp, so a catalog from before it can pass. Its revision is then too high.
-func TestARestorePassesOverAnImageOfClaimsThatARollForwardHasMissed(t *testing.T) {
+// A log object that has only claims gets no numbered stamp, so a catalog from before it can pass. Its revision is then too high.
+func TestARestorePassesOverALogObjectOfClaimsThatARollForwardHasMissed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newScene(t).newClaimer(0)
 		c.acknowledgeInChain(false)
-		old, stale := catalogtest.Copy(t, c.catalog), c.listingAsOfNow()
+		old, stale := catalogtest.Copy(t, c.Catalog), c.ListingAsOfNow()
 		for range 100 {
 			c.acknowledgeInChain(false)
 		}
-		must(c.node.copyEntries(c.ctx, 0))
+		must(0, c.node.RecordEntries(c.Ctx))
 
 		started := must(c.startOn(old, stale))
-		era, _ := started.cfg.Cluster.CurrentEra()
+		era, _ := started.member.CurrentEra()
 		// No band gets a claim in an era before this.
-		must(0, started.Record(c.ctx))
+		must(0, started.Record(c.Ctx))
 		c.wantTip(old)
 		found := c.find()
-		anchor, _, err := found.Entries(c.ctx, EntryVisitor{OfBand: func(*lane.BandEntry) {}, HasAll: func() bool { return false }})
+		anchor, _, err := found.Entries(c.Ctx, cataloglog.EntryVisitor{OfBand: func(*lane.BandEntry) {}, HasAll: func() bool { return false }})
 		if err != nil || len(found.Damaged) > 0 {
 			t.Fatal(err, found.Damaged)
 		}
@@ -222,33 +130,16 @@ func TestARestorePassesOverAnImageOfClaimsThatARollForwardHasMissed(t *testing.T
 	})
 }
 
-func TestAStaleListingHidesNoChangeWhoseNumberedStampIsDeleted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		n := s.node(false)
-		must(0, n.Record(s.ctx))
-		old, stale := catalogtest.Copy(t, s.catalog), s.listingAsOfNow()
-		for range 600 {
-			s.change(n.member)
-			must(n.step(s.ctx))
-		}
-		must(n.deleteNotes(s.ctx, 0))
-		if _, err := s.startOn(old, stale); !errors.Is(err, cluster.ErrMismatch) {
-			t.Errorf("the old catalog passes: %v", err)
-		}
-	})
-}
-
 func TestAStaleListingHidesNoCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		first := s.rolledForward(s.catalog)
-		s.commitOffset(first, 10)
-		old, stale := catalogtest.Copy(t, s.catalog), s.listingAsOfNow()
-		s.commitOffset(first, 20)
-		must(0, CatchUp(s.ctx, must(Visit(s.ctx, old, stale)), stale, quiet))
+		first := s.rolledForward(s.Catalog)
+		s.CommitOffset(first, 10)
+		old, stale := catalogtest.Copy(t, s.Catalog), s.ListingAsOfNow()
+		s.CommitOffset(first, 20)
+		must(0, CatchUp(s.Ctx, must(Visit(s.Ctx, old, stale)), stale, quiet))
 
-		if got, _ := must(groupstore.Read(s.ctx, old, "g")).Offsets.Get(notedPartition); got.At != 20 {
+		if got, _ := must(groupstore.Read(s.Ctx, old, "g")).Offsets.Get(logtest.RecordedPartition); got.At != 20 {
 			t.Errorf("the group is at %d, though 20 was confirmed", got.At)
 		}
 	})
@@ -262,21 +153,21 @@ func TestOnlyTheRecordersMarksGiveAwayABucketThatLacksTheLastHalfMinute(t *testi
 		s.run(n)
 		changeForHalfAMinute := func() {
 			for range 30 {
-				s.change(n.member)
+				s.Change(n.member)
 				time.Sleep(time.Second)
 			}
 		}
 		changeForHalfAMinute()
 		old := objstore.NewMemory()
-		for _, object := range s.store.Objects("") {
+		for _, object := range s.Store.Objects("") {
 			// The node may be deleting it.
-			if data, err := s.store.Get(s.ctx, object.Name, objstore.Whole); err == nil {
-				must(0, old.Put(s.ctx, object.Name, data))
+			if data, err := s.Store.Get(s.Ctx, object.Name, objstore.Whole); err == nil {
+				must(0, old.Put(s.Ctx, object.Name, data))
 			}
 		}
 		changeForHalfAMinute()
 
-		if _, err := Visit(s.ctx, catalogtest.Copy(t, s.catalog), old); !errors.Is(err, cluster.ErrOldBucket) {
+		if _, err := Visit(s.Ctx, catalogtest.Copy(t, s.Catalog), old); !errors.Is(err, cluster.ErrOldBucket) {
 			t.Errorf("the old bucket gets %v", err)
 		}
 	})

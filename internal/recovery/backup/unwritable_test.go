@@ -6,37 +6,38 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/cataloglog/logtest"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/catalogtest"
 )
 
-// The reset to 5 is confirmed, and only its note has it. No answer would be right too.
+// The reset to 5 is confirmed, and only its offset record has it. No answer would be right too.
 func TestNoOldOffsetIsReadFromARolledBackCatalogThatTakesNoWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		first := s.rolledForward(s.catalog)
-		s.commitOffset(first, 10)
-		old := catalog.NewFaulty(catalogtest.Copy(t, s.catalog), 1, catalog.Faults{})
+		first := s.rolledForward(s.Catalog)
+		s.CommitOffset(first, 10)
+		old := catalog.NewFaulty(catalogtest.Copy(t, s.Catalog), 1, catalog.Faults{})
 		defer old.Close()
-		s.commitOffset(first, 5)
+		s.CommitOffset(first, 5)
 
 		old.SetHook(func(context.Context, catalog.Txn, func() (catalog.Result, error)) (catalog.Result, error) {
 			return catalog.Result{}, catalog.ErrUnknown
 		})
 		// A node that does not start gives no answer.
 		readOffset := func() (int64, error) {
-			started, err := s.startOn(old, s.store)
+			started, err := s.startOn(old, s.Store)
 			if err != nil {
 				return 0, err
 			}
-			ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+			ctx, cancel := context.WithTimeout(s.Ctx, time.Minute)
 			defer cancel()
-			group, err := groupstore.Read(ctx, started.cfg.Cluster.Catalog(), "g")
+			group, err := groupstore.Read(ctx, started.member.Catalog(), "g")
 			if err != nil {
 				return 0, err
 			}
-			offset, _ := group.Offsets.Get(notedPartition)
+			offset, _ := group.Offsets.Get(logtest.RecordedPartition)
 			return offset.At, nil
 		}
 		if at, err := readOffset(); err == nil && at != 5 {

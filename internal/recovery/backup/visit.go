@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -16,8 +17,8 @@ func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*clu
 	if err != nil {
 		return nil, err
 	}
-	verifyWhenInDoubt(c, store)
-	return c, VerifyCatalog(ctx, c, store)
+	cataloglog.SetRollbackCheck(c, store)
+	return c, cataloglog.VerifyCatalog(ctx, c, store)
 }
 
 // VerifyNoCopy is for a tool that is about to change the catalog by what the bucket holds or
@@ -32,7 +33,7 @@ func VerifyNoCopy(ctx context.Context, c *cluster.Cluster, store objstore.Store)
 	return verifyBucket(ctx, c, store)
 }
 
-// CatchUp is VerifyNoCopy for a tool that may append to bands. In a catalog that was put back,
+// CatchUp is VerifyNoCopy for a tool that may append to bands. In a catalog that was rolled back,
 // its entries would take the positions of acknowledged events. So it has those rolled forward first.
 func CatchUp(ctx context.Context, c *cluster.Cluster, store objstore.Store, log *slog.Logger) error {
 	if err := VerifyNoCopy(ctx, c, store); err != nil {
@@ -43,18 +44,12 @@ func CatchUp(ctx context.Context, c *cluster.Cluster, store objstore.Store, log 
 }
 
 // Keep returns once the bucket has what a tool has changed. No node may be running to see to that.
-// VerifyNoCopy must have passed, or the nodes could take an Image for stored that their bucket lacks.
+// VerifyNoCopy must have passed, or the nodes could take a log object for stored that their bucket lacks.
 func Keep(ctx context.Context, c *cluster.Cluster, store objstore.Store, log *slog.Logger) error {
-	if err := NewRecorder(Config{Catalog: c.Catalog(), Store: store, Cluster: c, Logger: log}).Record(ctx); err != nil {
+	if err := cataloglog.NewRecorder(cataloglog.Config{Catalog: c.Catalog(), Store: store, Cluster: c, Logger: log}).Record(ctx); err != nil {
 		return fmt.Errorf("the change is in effect, but the bucket has no copy of it yet, so losing the whole catalog would undo it: %w", err)
 	}
 	return nil
-}
-
-// verifyWhenInDoubt comes before a node's or a tool's first VerifyCatalog, since
-// either may be paused at any time after that.
-func verifyWhenInDoubt(c *cluster.Cluster, store objstore.Store) {
-	c.CheckWhenInDoubt(func(ctx context.Context) error { return VerifyCatalog(ctx, c, store) })
 }
 
 // VisitAnyLevel is Visit for a tool that also works on a cluster which has yet to be upgraded.
@@ -63,6 +58,6 @@ func VisitAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Stor
 	if err != nil {
 		return nil, err
 	}
-	verifyWhenInDoubt(c, store)
-	return c, VerifyCatalog(ctx, c, store)
+	cataloglog.SetRollbackCheck(c, store)
+	return c, cataloglog.VerifyCatalog(ctx, c, store)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/base/phases"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
@@ -50,10 +51,14 @@ func (r roller) heldAgainst(own *witness.Log, rolled chan<- cluster.Era) cluster
 		if err != nil {
 			return err
 		}
+		// Every claim that could be found is committed by now. If the catalog still lacks one that a broker saw
+		// committed, then a segment is lost too, and to go on would give its offsets out again.
 		if _, err := requireCommitted(ctx, r.cluster.Catalog(), append(stated, own.Unverified(era+1)...)); err != nil {
 			return err
 		}
 		r.log.Info("rolled the catalog forward", timer.Took())
+		// A statement may still be on its way to the bucket, so readLateStatements reads them again later. It must
+		// not hold up the next era.
 		select {
 		case rolled <- era:
 		default:
@@ -92,21 +97,21 @@ func (r roller) rollAndHear(ctx context.Context, era cluster.Era, commit cluster
 
 // readLateStatements holds each of this node's roll-forwards against the statements that land after it.
 // Their brokers may have exited since. It runs until ctx ends, or until it has sealed the catalog.
-func (r *Recorder) readLateStatements(ctx context.Context) error {
+func (r roller) readLateStatements(ctx context.Context, rolled <-chan cluster.Era) error {
 	eras, ctx := errgroup.WithContext(ctx)
 	for {
 		select {
 		case <-ctx.Done():
 			return eras.Wait()
-		case era := <-r.rolled:
-			eras.Go(func() error { return roller{r.cfg.Cluster, r.cfg.Store, r.cfg.Logger}.reread(ctx, era) })
+		case era := <-rolled:
+			eras.Go(func() error { return r.reread(ctx, era) })
 		}
 	}
 }
 
 func (r roller) reread(ctx context.Context, era cluster.Era) error {
 	for done := 0; done < rereads && backoff.Sleep(ctx, firstReread<<done) == nil; {
-		// If this node was overtaken by a lapse, the claims may not all be committed yet.
+		// If this node was overtaken by a disconnect, the claims may not all be committed yet.
 		if now, _ := r.cluster.CurrentEra(); now <= era {
 			continue
 		}
@@ -178,7 +183,7 @@ func (r roller) readStatements(ctx context.Context, era cluster.Era) (stated []*
 
 // ReadStatement reads one that a broker has left.
 func ReadStatement(ctx context.Context, store objstore.Store, object string) (s *witness.Statement, _ error) {
-	err := Insist(ctx, func() error {
+	err := damage.Insist(ctx, func() error {
 		data, err := store.Get(ctx, object, objstore.Whole)
 		if err == nil {
 			s, err = witness.Decode(data)
@@ -194,6 +199,8 @@ func requireCommitted(ctx context.Context, cat catalog.Reader, witnessed []*lane
 	if len(witnessed) == 0 {
 		return nil, nil
 	}
+	// Read the first entry at or after each claim's position. With none, the band has lost the claim. A later one
+	// means that the position has been trimmed.
 	ranges := make([]catalog.Range, len(witnessed))
 	for i, claim := range witnessed {
 		ranges[i] = claim.Band.After(claim.Position - 1)
@@ -262,7 +269,7 @@ func isInPlaceOf(e, claim *lane.BandEntry) bool {
 	return e.Position == claim.Position && e.Broker != lane.Nobody && (e.Era != claim.Era || e.Term != claim.Term)
 }
 
-// endsSearch reports whether the entries before e tell nothing more of a claim. No catalog is put back within an era.
+// endsSearch reports whether the entries before e tell nothing more of a claim. No catalog is rolled back within an era.
 func endsSearch(e, claim *lane.BandEntry) bool {
 	return e.Position <= claim.Position || e.Kind == lane.KindClaim && e.Era <= claim.Era
 }
@@ -320,7 +327,7 @@ func verifyWith(ctx context.Context, c *cluster.Cluster, own *witness.Log, check
 			return nil
 		case errors.Is(err, cluster.ErrLacksEntries):
 			return c.Abandon(ctx, err)
-		case isFatal(err), retry.Wait(ctx) != nil:
+		case cataloglog.IsFatal(err), retry.Wait(ctx) != nil:
 			return err
 		}
 	}

@@ -30,11 +30,11 @@ const (
 )
 
 const (
-	// wordPatience is what a dead broker adds to a roll-forward at most, and only to one.
-	wordPatience = 3 * time.Second
-	// livingPatience is for a broker that has enlisted since the catalog restarted.
-	livingPatience = 10 * time.Second
-	wordPoll       = 25 * time.Millisecond
+	// wordTimeout is what a dead broker adds to a roll-forward at most, and only to one.
+	wordTimeout = 3 * time.Second
+	// livingTimeout is for a broker that has enlisted since the catalog restarted.
+	livingTimeout = 10 * time.Second
+	wordPoll      = 25 * time.Millisecond
 )
 
 // A Witness is a broker, with what it has seen committed.
@@ -66,7 +66,7 @@ func unlisting(id string) []catalog.Op {
 // word first stores a statement, if the catalog lacks something that w saw. After a plain crash it lacks nothing.
 func (w Witness) word(c *cluster.Cluster, store objstore.Store) cluster.Word {
 	return func(ctx context.Context, commit cluster.CommitFunc) error {
-		ctx, cancel := context.WithTimeout(ctx, wordPatience)
+		ctx, cancel := context.WithTimeout(ctx, wordTimeout)
 		defer cancel()
 		era, _ := c.CurrentEra()
 		_, err := requireCommitted(ctx, c.Catalog(), w.Log.Unverified(era+1))
@@ -103,7 +103,7 @@ func (h *hearing) listen(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		hasTime := func(b silentBroker) bool { return waited < wordPatience || b.lives && waited < livingPatience }
+		hasTime := func(b silentBroker) bool { return waited < wordTimeout || b.lives && waited < livingTimeout }
 		if slices.ContainsFunc(words.silent, hasTime) {
 			if err := backoff.Sleep(ctx, wordPoll); err != nil {
 				return err

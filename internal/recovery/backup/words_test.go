@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/witness"
@@ -17,16 +18,16 @@ import (
 
 // rejoin opens a broker that outlived its catalog.
 func (c *claimer) rejoin(cat catalog.Catalog, w Witness) error {
-	member, err := cluster.Join(c.ctx, cat, c.store)
+	member, err := cluster.Join(c.Ctx, cat, c.Store)
 	if err == nil {
-		_, err = Open(c.ctx, Config{Catalog: member.Catalog(), Store: c.store, Cluster: member, Witness: w, Logger: quiet})
+		_, err = Open(c.Ctx, cataloglog.Config{Catalog: member.Catalog(), Store: c.Store, Cluster: member, Logger: quiet}, w)
 	}
 	return err
 }
 
 // startAheadOf restarts a catalog and starts a node, which a broker follows after a delay. It returns how that node fared.
 func (c *claimer) startAheadOf(cat catalog.Catalog, late Witness, delay time.Duration) (took time.Duration, _ error) {
-	c.restart(cat)
+	c.Restart(cat)
 	var broker sync.WaitGroup
 	defer broker.Wait()
 	broker.Go(func() {
@@ -34,65 +35,65 @@ func (c *claimer) startAheadOf(cat catalog.Catalog, late Witness, delay time.Dur
 		_ = c.rejoin(cat, late)
 	})
 	began := time.Now()
-	_, err := c.startOn(cat, c.store)
+	_, err := c.startOn(cat, c.Store)
 	return time.Since(began), err
 }
 
 // listedBrokerSeesALoss returns a catalog that lacks a commit, and a broker on its list that saw it.
 func (c *claimer) listedBrokerSeesALoss(lose func(string)) (*catalog.Memory, Witness) {
-	must(0, Witness{Broker: 7}.enlist(c.ctx, c.member))
-	old, seen := c.putBackPastALoss(1, lose)
+	must(0, Witness{Broker: 7}.enlist(c.Ctx, c.Member))
+	old, seen := c.rollBackPastALoss(1, lose)
 	return old, Witness{Broker: 7, Log: seen}
 }
 
 func TestARollForwardWaitsForTheWordOfABrokerThatKnowsOfALoss(t *testing.T) {
 	eachLoss(t, func(c *claimer, lose func(string)) {
 		old, late := c.listedBrokerSeesALoss(lose)
-		_, err := c.startAheadOf(old, late, wordPatience/2)
+		_, err := c.startAheadOf(old, late, wordTimeout/2)
 		c.wantSealed(old, err)
 	})
 }
 
-// A roll-forward that takes longer than wordPatience has read the statements by the time that such a broker speaks.
+// A roll-forward that takes longer than wordTimeout has read the statements by the time that such a broker speaks.
 func TestAHearingReadsTheStatementsAgainAfterALateWord(t *testing.T) {
 	eachLoss(t, func(c *claimer, lose func(string)) {
 		old, late := c.listedBrokerSeesALoss(lose)
-		member := must(cluster.Join(c.ctx, old, c.store))
-		h := hearing{roller: roller{member, c.store, quiet}, era: c.era, began: time.Now()}
-		must(0, h.listen(c.ctx))
-		must(0, late.word(member, c.store)(c.ctx, member.Commit))
-		must(0, h.conclude(c.ctx, member.Commit))
+		member := must(cluster.Join(c.Ctx, old, c.Store))
+		h := hearing{roller: roller{member, c.Store, quiet}, era: c.era, began: time.Now()}
+		must(0, h.listen(c.Ctx))
+		must(0, late.word(member, c.Store)(c.Ctx, member.Commit))
+		must(0, h.conclude(c.Ctx, member.Commit))
 		if len(h.stated) != 1 || len(h.silent) != 0 {
-			c.t.Errorf("%d claims are stated, and %d brokers silent", len(h.stated), len(h.silent))
+			c.T.Errorf("%d claims are stated, and %d brokers silent", len(h.stated), len(h.silent))
 		}
 	})
 }
 
-// On a busy fleet, living brokers take longer than wordPatience to stop their parts and join again.
+// On a busy fleet, living brokers take longer than wordTimeout to stop their parts and join again.
 func TestARollForwardWaitsLongerForABrokerThatHasMetTheNewRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newScene(t).newClaimer(0)
 		broker := Witness{Broker: 7, Log: witness.NewLog()}
 		// meetRestart has the broker run, and read the catalog once after a restart.
 		meetRestart := func() {
-			member := must(cluster.Await(c.ctx, cluster.StartConfig{Catalog: c.catalog, Store: c.store, OnRestart: func() {}, Logger: quiet}))
-			must(Open(c.ctx, Config{Catalog: member.Catalog(), Store: c.store, Cluster: member, Witness: broker, Logger: quiet}))
-			must(0, broker.enlist(c.ctx, member))
-			c.restart(c.catalog)
-			if _, err := member.Catalog().Read(c.ctx, catalog.Latest); !errors.Is(err, cluster.ErrRestarted) {
+			member := must(cluster.Await(c.Ctx, cluster.StartConfig{Catalog: c.Catalog, Store: c.Store, OnRestart: func() {}, Logger: quiet}))
+			must(Open(c.Ctx, cataloglog.Config{Catalog: member.Catalog(), Store: c.Store, Cluster: member, Logger: quiet}, broker))
+			must(0, broker.enlist(c.Ctx, member))
+			c.Restart(c.Catalog)
+			if _, err := member.Catalog().Read(c.Ctx, catalog.Latest); !errors.Is(err, cluster.ErrRestarted) {
 				t.Fatalf("its old parts got %v", err)
 			}
 		}
-		for _, delay := range []time.Duration{livingPatience - 2*time.Second, time.Minute} {
+		for _, delay := range []time.Duration{livingTimeout - 2*time.Second, time.Minute} {
 			meetRestart()
 			var late sync.WaitGroup
 			late.Go(func() {
 				time.Sleep(delay)
-				_ = c.rejoin(c.catalog, broker)
+				_ = c.rejoin(c.Catalog, broker)
 			})
 			began := time.Now()
-			must(c.startOn(c.catalog, c.store))
-			if took, want := time.Since(began), min(delay, livingPatience); took < want || took > livingPatience+wordPatience {
+			must(c.startOn(c.Catalog, c.Store))
+			if took, want := time.Since(began), min(delay, livingTimeout); took < want || took > livingTimeout+wordTimeout {
 				t.Errorf("with a broker that joins after %v, a start took %v", delay, took)
 			}
 			late.Wait()
@@ -107,7 +108,7 @@ func TestARollForwardWaitsForABrokerThatIsPausedForLong(t *testing.T) {
 		if _, err := c.startAheadOf(old, late, time.Minute); err == nil {
 			verdict = errors.New("a node serves a catalog that lacks a commit which a paused broker saw")
 		}
-		knownbug.Shows(c.t, verdict)
+		knownbug.Shows(c.T, verdict)
 	})
 }
 
@@ -117,17 +118,17 @@ func TestAfterACrashARollForwardWaitsOnlyForSilentBrokersAndOnlyOnce(t *testing.
 		c := newScene(t).newClaimer(0)
 		_, live := c.listedBrokerSeesALoss(func(string) {})
 		stopped, dead := Witness{Broker: 8}, Witness{Broker: 9}
-		must(0, stopped.enlist(c.ctx, c.member))
-		must(0, stopped.Withdraw(c.ctx, c.member))
-		const delay = wordPatience / 10
-		quick := must(c.startAheadOf(c.catalog, live, delay))
-		if len(must(readWords(c.ctx, c.catalog)).silent) != 1 {
+		must(0, stopped.enlist(c.Ctx, c.Member))
+		must(0, stopped.Withdraw(c.Ctx, c.Member))
+		const delay = wordTimeout / 10
+		quick := must(c.startAheadOf(c.Catalog, live, delay))
+		if len(must(readWords(c.Ctx, c.Catalog)).silent) != 1 {
 			t.Error("the live broker is off the list, or its word would count for the next roll-forward")
 		}
-		must(c.catalog.Commit(c.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(dead.key(listedPrefix), nil)}}))
-		slow := must(c.startAheadOf(c.catalog, live, delay))
-		next := must(c.startAheadOf(c.catalog, live, delay))
-		if slow-quick < wordPatience/2 || slow-quick > wordPatience+delay || slow-next < wordPatience/2 {
+		must(c.Catalog.Commit(c.Ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(dead.key(listedPrefix), nil)}}))
+		slow := must(c.startAheadOf(c.Catalog, live, delay))
+		next := must(c.startAheadOf(c.Catalog, live, delay))
+		if slow-quick < wordTimeout/2 || slow-quick > wordTimeout+delay || slow-next < wordTimeout/2 {
 			t.Errorf("a start took %v, then %v with a dead broker, and then %v", quick, slow, next)
 		}
 	})
@@ -139,15 +140,15 @@ func TestAStatementThatLandsAfterTheRollForwardSealsOnlyACatalogThatLacksIt(t *t
 			if !lost {
 				lose = func(string) {}
 			}
-			old, seen := c.putBackPastALoss(1, lose)
-			started := must(c.startOn(old, c.store))
-			ctx, cancel := context.WithTimeout(c.ctx, 2*time.Minute)
+			old, seen := c.rollBackPastALoss(1, lose)
+			started := must(c.startOn(old, c.Store))
+			ctx, cancel := context.WithTimeout(c.Ctx, 2*time.Minute)
 			defer cancel()
 			time.AfterFunc(15*time.Second, func() { c.leave(seen) })
 			if err := started.Run(ctx); lost {
 				c.wantSealed(old, err)
 			} else if err != nil {
-				c.t.Errorf("on a sound catalog a node got %v", err)
+				c.T.Errorf("on a sound catalog a node got %v", err)
 			}
 		})
 	}
@@ -155,9 +156,9 @@ func TestAStatementThatLandsAfterTheRollForwardSealsOnlyACatalogThatLacksIt(t *t
 
 // goOnAndTrim opens a term in a catalog, and has several checkpoints trim all but its newest entry.
 func (c *claimer) goOnAndTrim(member *cluster.Cluster, cat catalog.Catalog) {
-	log := lane.Log{Catalog: cat, Store: c.store}
+	log := lane.Log{Catalog: cat, Store: c.Store}
 	c.era, _ = member.CurrentEra()
-	c.tip = c.band.Opener(must(log.ReadNewest(c.ctx, c.band)), 0, 0)
+	c.tip = c.band.Opener(must(log.ReadNewest(c.Ctx, c.band)), 0, 0)
 	c.committed = c.tip.Position
 	// Only a lane that has a checkpoint gets a trail without events.
 	id := c.band.FirstLane()
@@ -168,41 +169,41 @@ func (c *claimer) goOnAndTrim(member *cluster.Cluster, cat catalog.Catalog) {
 	for range 3 {
 		last := c.tip
 		for _, e := range []*lane.BandEntry{last, c.claim()} {
-			must(cat.Commit(c.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(c.band.Key(e.Position), e.Encode())}}))
+			must(cat.Commit(c.Ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(c.band.Key(e.Position), e.Encode())}}))
 		}
-		band := must(log.ReadBand(c.ctx, c.band))
+		band := must(log.ReadBand(c.Ctx, c.band))
 		band.Checkpoints[id.InBand()].Position = max(band.Checkpoints[id.InBand()].Position, 1)
-		_, txn, err := log.StageBand(c.ctx, band, &lanes, member.NewName)
+		_, txn, err := log.StageBand(c.Ctx, band, &lanes, member.NewName)
 		must(0, err)
-		must(cat.Commit(c.ctx, txn))
+		must(cat.Commit(c.Ctx, txn))
 	}
 }
 
 // returnAfterTrim has a broker join a catalog that others have rolled forward and trimmed.
 func (c *claimer) returnAfterTrim(cat catalog.Catalog, seen *witness.Log) error {
-	member := must(c.startOn(cat, c.store)).cfg.Cluster
+	member := must(c.startOn(cat, c.Store)).member
 	c.goOnAndTrim(member, cat)
 	return c.verifyAsABroker(member, seen)
 }
 
 // verifyAsABroker does what one does as it joins, which must pass, and then what it does in the background.
 func (c *claimer) verifyAsABroker(member *cluster.Cluster, seen *witness.Log) error {
-	must(0, VerifyWitnessed(c.ctx, member, seen))
-	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	must(0, VerifyWitnessed(c.Ctx, member, seen))
+	ctx, cancel := context.WithTimeout(c.Ctx, time.Second)
 	defer cancel()
-	Witness{Log: seen}.KeepVerifying(ctx, member, c.store)
-	_, err := member.Catalog().Read(c.ctx, catalog.Latest, cluster.Keys)
+	Witness{Log: seen}.KeepVerifying(ctx, member, c.Store)
+	_, err := member.Catalog().Read(c.Ctx, catalog.Latest, cluster.Keys)
 	return err
 }
 
-func TestAPutBackIsNoticedByABrokerThatReturnsAfterThePositionIsTrimmed(t *testing.T) {
+func TestARollbackIsNoticedByABrokerThatReturnsAfterThePositionIsTrimmed(t *testing.T) {
 	eachLoss(t, func(c *claimer, lose func(string)) {
-		old, seen := c.putBackPastALoss(1, lose)
+		old, seen := c.rollBackPastALoss(1, lose)
 		if c.returnAfterTrim(old, seen) == nil {
-			c.t.Error("a broker serves a catalog that lacks a commit which it saw")
+			c.T.Error("a broker serves a catalog that lacks a commit which it saw")
 		}
-		if _, err := Visit(c.ctx, old, c.store); !errors.Is(err, cluster.ErrMismatch) {
-			c.t.Errorf("a tool got %v", err)
+		if _, err := Visit(c.Ctx, old, c.Store); !errors.Is(err, cluster.ErrMismatch) {
+			c.T.Errorf("a tool got %v", err)
 		}
 	})
 }
@@ -210,12 +211,12 @@ func TestAPutBackIsNoticedByABrokerThatReturnsAfterThePositionIsTrimmed(t *testi
 func TestATrailThatHasWhatABrokerSawSealsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newScene(t).newClaimer(0)
-		old, seen := c.putBackPastALoss(1, func(string) {})
+		old, seen := c.rollBackPastALoss(1, func(string) {})
 		must(0, c.returnAfterTrim(old, seen))
 		if left := seen.Unverified(c.era); len(left) != 0 {
 			t.Errorf("%d claims are still unverified", len(left))
 		}
-		if silent := must(readWords(c.ctx, old)).silent; len(silent) != 1 {
+		if silent := must(readWords(c.Ctx, old)).silent; len(silent) != 1 {
 			t.Errorf("the listed brokers are %v", silent)
 		}
 	})

@@ -43,7 +43,7 @@ func WalkIndex(ctx context.Context, reader *index.Reader, t *topic.Topic, root *
 		return nil, err
 	}
 	for _, object := range root.Objects() {
-		w.Named(object, Claim{})
+		w.Named(object, Expectation{})
 	}
 	ends := map[int32]record.Offset{}
 	for _, band := range root.Bands() {
@@ -81,7 +81,7 @@ func walkChain(ctx context.Context, reader *index.Reader, root *index.Root, band
 	var above []*index.Node
 	enter := func(page *index.Node) bool {
 		above = append(above, page)
-		w.Named(page.Object, Claim{page.Size, true})
+		w.Named(page.Object, Expectation{page.Size, true})
 		return true
 	}
 	for file, err := range reader.Walk(ctx, root, band, enter) {
@@ -96,7 +96,7 @@ func walkChain(ctx context.Context, reader *index.Reader, root *index.Root, band
 		}
 		visit(file)
 		if file.HasObject() {
-			w.Named(file.Object, Claim{file.Size, true})
+			w.Named(file.Object, Expectation{file.Size, true})
 		} else if file.Rows() > 0 {
 			w.Wrong("%s has no object, but %d of its offsets are not recorded as holes", file.Object, file.Rows())
 		}
@@ -125,7 +125,7 @@ func Snapshots(ctx context.Context, reader snapshot.Reader, state snapshot.State
 		return listed, err
 	}
 	for _, object := range objects {
-		w.Named(object, Claim{})
+		w.Named(object, Expectation{})
 	}
 	metadata, err := reader.Metadata(ctx, state)
 	if err != nil {
@@ -148,7 +148,7 @@ func Current(ctx context.Context, reader snapshot.Reader, state snapshot.State, 
 	var group errgroup.Group
 	group.SetLimit(maxParallelManifests)
 	for _, m := range manifests {
-		w.Named(m.Object, Claim{m.Size, true})
+		w.Named(m.Object, Expectation{m.Size, true})
 		group.Go(func() error {
 			entries, err := reader.Entries(ctx, m)
 			mu.Lock()

@@ -132,7 +132,7 @@ func TestOneShortListingLosesNothing(t *testing.T) {
 					store := shortListing{Store: s.Store, which: which, length: 1, listings: new(atomic.Int64)}
 					report := s.repair(acceptLoss, func(cfg *repair.Config) { cfg.Store = store })
 					reached = store.listings.Load() >= which
-					if h.name == sound.name && len(report.Mended) > 0 {
+					if h.name == sound.name && len(report.Repaired) > 0 {
 						s.t.Error(report.Summary())
 					}
 					s.expectLost(report, lost)

@@ -33,7 +33,7 @@ type stretch struct {
 type offsets = map[int32]record.Offset
 
 // readIndex reads as much of each chain as there is.
-func (t *tableLook) readIndex(ctx context.Context) error {
+func (t *tableAttempt) readIndex(ctx context.Context) error {
 	root, sound := t.table.Root, true
 	for _, band := range root.Bands() {
 		chain, err := t.readChain(ctx, band)
@@ -62,7 +62,7 @@ func (t *tableLook) readIndex(ctx context.Context) error {
 	return nil
 }
 
-func (t *tableLook) readChain(ctx context.Context, band index.Band) ([]stretch, error) {
+func (t *tableAttempt) readChain(ctx context.Context, band index.Band) ([]stretch, error) {
 	root := t.table.Root
 	var top []*index.Node
 	damage, err := confirm(ctx, func(ctx context.Context) error {
@@ -87,7 +87,7 @@ func (t *tableLook) readChain(ctx context.Context, band index.Band) ([]stretch, 
 }
 
 // expand appends the files below nodes.
-func (t *tableLook) expand(ctx context.Context, chain []stretch, nodes []*index.Node) ([]stretch, error) {
+func (t *tableAttempt) expand(ctx context.Context, chain []stretch, nodes []*index.Node) ([]stretch, error) {
 	for _, n := range nodes {
 		if n.IsFile() {
 			chain = append(chain, stretch{node: n})
@@ -112,7 +112,7 @@ func (t *tableLook) expand(ctx context.Context, chain []stretch, nodes []*index.
 }
 
 // ends returns where the table ends in each of a band's partitions.
-func (t *tableLook) ends(ctx context.Context, band index.Band) (offsets, error) {
+func (t *tableAttempt) ends(ctx context.Context, band index.Band) (offsets, error) {
 	ends := offsets{}
 	for _, share := range t.topic.Shares() {
 		if index.BandOf(share.Lane) != band {
@@ -135,7 +135,7 @@ func (t *tableLook) ends(ctx context.Context, band index.Band) (offsets, error) 
 
 // fillIndex finds the files that the index's lost objects had, and reports the
 // bands in which there were any.
-func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map[index.Band]bool, _ error) {
+func (t *tableAttempt) fillIndex(ctx context.Context, startsLost bool) (rebuilt map[index.Band]bool, _ error) {
 	rebuilt = map[index.Band]bool{}
 	var candidates []*index.Node
 	var allDescribed bool
@@ -179,10 +179,10 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 					space.beginAt(ranges)
 				}
 			}
-			vouched := func(n *index.Node) bool { return t.listed[n.Object] != nil }
+			isListed := func(n *index.Node) bool { return t.listed[n.Object] != nil }
 			var found []stretch
-			for _, n := range space.tile(candidates, vouched) {
-				if vouched(n) {
+			for _, n := range space.tile(candidates, isListed) {
+				if isListed(n) {
 					found = append(found, stretch{node: n})
 				} else {
 					found = append(found, stretch{lost: s.lost, node: n})
@@ -192,7 +192,7 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 				markHoles(found, holesOf(s.node.Runs))
 			}
 			filled = append(filled, found...)
-			t.mended(s.lost, "rebuilt this part of the index from the table files' footers")
+			t.repaired(s.lost, "rebuilt this part of the index from the table files' footers")
 		}
 		t.chains[band] = filled
 	}
@@ -213,7 +213,7 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 }
 
 // readRanges returns the current snapshot's, which it has only if it has holes.
-func (t *tableLook) readRanges(ctx context.Context) (ranges iceberg.Ranges, damage, err error) {
+func (t *tableAttempt) readRanges(ctx context.Context) (ranges iceberg.Ranges, damage, err error) {
 	damage, err = confirm(ctx, func(ctx context.Context) (err error) {
 		ranges, err = t.snapshots.CurrentRanges(ctx, t.table.Root.Iceberg)
 		return err
@@ -224,7 +224,7 @@ func (t *tableLook) readRanges(ctx context.Context) (ranges iceberg.Ranges, dama
 // coverFronts puts a gap before the chains that have lost their head, if the table
 // had more rows than it now has room for. Those lay before the stream's starts, where
 // nothing else would miss them. Any partition may have had all of them.
-func (t *tableLook) coverFronts(ctx context.Context, headless []index.Band) error {
+func (t *tableAttempt) coverFronts(ctx context.Context, headless []index.Band) error {
 	missing := t.table.Root.Iceberg.Rows
 	for _, chain := range t.chains {
 		for _, s := range chain {
@@ -253,7 +253,7 @@ func (t *tableLook) coverFronts(ctx context.Context, headless []index.Band) erro
 }
 
 // firsts returns where a filled chain begins in each of its band's partitions.
-func (t *tableLook) firsts(ctx context.Context, band index.Band) (offsets, error) {
+func (t *tableAttempt) firsts(ctx context.Context, band index.Band) (offsets, error) {
 	firsts, err := t.ends(ctx, band)
 	if err != nil {
 		return nil, err
@@ -282,7 +282,7 @@ func dateGaps(chain []stretch, newestMs int64) {
 }
 
 // recallHoles marks the gaps in the filled index that the snapshot has as holes.
-func (t *tableLook) recallHoles(ranges iceberg.Ranges, rangesSound bool) {
+func (t *tableAttempt) recallHoles(ranges iceberg.Ranges, rangesSound bool) {
 	state := t.table.Root.Iceberg
 	all := slices.Concat(slices.Collect(maps.Values(t.chains))...)
 	holes := map[int32]hole.Counts{}
@@ -362,7 +362,7 @@ func takeHoles(some *hole.Counts, n int64) (taken hole.Counts) {
 // A file of the current snapshot is the table's. If the snapshot is damaged too,
 // all the others in the folder have to be considered, and some of those have been
 // merged away or were never committed. One with rows that a restore gave up is none of the table's.
-func (t *tableLook) describeCandidates(ctx context.Context) (files []*index.Node, exact bool, _ error) {
+func (t *tableAttempt) describeCandidates(ctx context.Context) (files []*index.Node, exact bool, _ error) {
 	objects := map[string]bool{}
 	for object := range t.sizes {
 		isFile := strings.HasPrefix(object, snapshot.Folder(t.topic.ID)+"data/")
@@ -394,7 +394,7 @@ func (t *tableLook) describeCandidates(ctx context.Context) (files []*index.Node
 }
 
 // describe returns the nodes of those files whose footers can be read, newest first.
-func (t *tableLook) describe(ctx context.Context, objects []string) (files []*index.Node, _ error) {
+func (t *tableAttempt) describe(ctx context.Context, objects []string) (files []*index.Node, _ error) {
 	var mu sync.Mutex
 	err := each(objects, maxParallelReads, func(object string) error {
 		// Steadily, because Parquet's footer may have no checksum.
@@ -450,7 +450,7 @@ func (s *space) beginAt(ranges iceberg.Ranges) {
 //
 // It works from the end, which is known exactly. A wrong choice among rivals loses
 // nothing: it leaves a gap, and the files that it passed over have the rows for that.
-func (s space) tile(candidates []*index.Node, vouched func(*index.Node) bool) (chain []*index.Node) {
+func (s space) tile(candidates []*index.Node, isListed func(*index.Node) bool) (chain []*index.Node) {
 	at := maps.Clone(s.ends)
 	outside := func(n *index.Node) bool {
 		return slices.ContainsFunc(n.Runs, func(r index.Run) bool {
@@ -482,7 +482,7 @@ func (s space) tile(candidates []*index.Node, vouched func(*index.Node) bool) (c
 		i := slices.IndexFunc(left, fits)
 		if i < 0 {
 			// An unnamed file that has expired is no reason to call the offsets after it lost.
-			left = slices.DeleteFunc(left, func(n *index.Node) bool { return outside(n) || !vouched(n) && expired(n) })
+			left = slices.DeleteFunc(left, func(n *index.Node) bool { return outside(n) || !isListed(n) && expired(n) })
 			if len(left) == 0 {
 				break
 			}
@@ -524,7 +524,7 @@ func lastOf(files []*index.Node) int {
 }
 
 // readStarts reads the partitions' starts or their spare copy, or else the last earlier ones that are left.
-func (t *tableLook) readStarts(ctx context.Context) (lost bool, _ error) {
+func (t *tableAttempt) readStarts(ctx context.Context) (lost bool, _ error) {
 	read := func(get func(context.Context, *index.Root) (index.Offsets, error), root *index.Root) (damage, _ error) {
 		return confirm(ctx, func(ctx context.Context) (err error) {
 			t.starts, err = get(ctx, root)
@@ -538,8 +538,8 @@ func (t *tableLook) readStarts(ctx context.Context) (lost bool, _ error) {
 	}
 	t.suspect(root.Starts)
 	if damage, err = read(t.index.SpareStarts, root); damage == nil {
-		t.mending.Starts = append(index.Offsets{}, t.starts...)
-		t.mended(root.Starts, "took the log start offsets from their spare copy")
+		t.plan.Starts = append(index.Offsets{}, t.starts...)
+		t.repaired(root.Starts, "took the log start offsets from their spare copy")
 		return false, err
 	}
 
@@ -560,7 +560,7 @@ func (t *tableLook) readStarts(ctx context.Context) (lost bool, _ error) {
 
 // deriveStarts plans starts that hide no event, and lie before none that has left
 // the table. Compactors raise them by the retention again.
-func (t *tableLook) deriveStarts(ctx context.Context) error {
+func (t *tableAttempt) deriveStarts(ctx context.Context) error {
 	starts := make(index.Offsets, max(int(t.topic.Partitions), len(t.starts)))
 	copy(starts, t.starts)
 	for _, band := range t.table.Root.Bands() {
@@ -572,8 +572,8 @@ func (t *tableLook) deriveStarts(ctx context.Context) error {
 			starts[partition] = max(starts[partition], first)
 		}
 	}
-	t.mending.Starts = starts
+	t.plan.Starts = starts
 	t.forgone = append(t.forgone, t.table.Root.Starts)
-	t.mended(t.table.Root.Starts, "took the log start offsets from the files and the last earlier starts; repeat any recent DeleteRecords")
+	t.repaired(t.table.Root.Starts, "took the log start offsets from the files and the last earlier starts; repeat any recent DeleteRecords")
 	return nil
 }

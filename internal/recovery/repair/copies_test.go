@@ -12,17 +12,17 @@ import (
 	"github.com/tarnhq/tarn/test/tier"
 )
 
-// checkpointBusily trims the band as a busy sequencer does: folded entries leave before any image has them.
+// checkpointBusily trims the band as a busy sequencer does: folded entries leave before any log object has them.
 func (s *scene) checkpointBusily() {
 	folded := [lane.BandLanes]lane.Folded{must(index.ReadFolded(s.ctx, s.Catalog, s.Topics.Current(), 0))}
 	must(lanetest.Checkpoint(s.ctx, s.Catalog, lane.Log{Catalog: s.Catalog, Store: s.Store}, 0, &folded, s.Cluster.NewName))
 }
 
-// growBusily adds files whose entries have left the catalog, and whose segments have twins.
+// growBusily adds files whose entries have left the catalog, and whose segments have copies.
 func (s *scene) growBusily(n int) (files []string) {
 	for range n {
-		s.Twin(s.produce(1))
-		s.Twin(s.produce(1))
+		s.Duplicate(s.produce(1))
+		s.Duplicate(s.produce(1))
 		files = append(files, s.fold())
 		s.checkpointBusily()
 	}
@@ -54,7 +54,7 @@ func TestNoOneObjectOfABusyClusterTakesAnEventWithIt(t *testing.T) {
 			s.growBusily(3)
 			s.merge(0, 2)
 			for range 3 {
-				s.Twin(s.produce(1))
+				s.Duplicate(s.produce(1))
 				s.checkpointBusily() // which spills
 			}
 			s.backUp()
@@ -75,7 +75,7 @@ func TestALostFileIsMadeFromWhateverIsLeftOfItsSegmentsAndEntries(t *testing.T) 
 		"the trailers": func(s *scene) {
 			for _, name := range s.segments {
 				s.flip(name, -1)
-				s.Twin(name)
+				s.Duplicate(name)
 			}
 		},
 	} {
@@ -108,7 +108,7 @@ func TestAClaimThatWasCutGivesARepairNoEvent(t *testing.T) {
 	})
 }
 
-func TestASegmentsTwinOutlivesTheSweepAndStandsInForIt(t *testing.T) {
+func TestASegmentsCopyOutlivesTheSweepAndStandsInForIt(t *testing.T) {
 	harms := map[string]func(*scene, string){
 		"lost":    func(s *scene, object string) { s.remove(object) },
 		"flipped": func(s *scene, object string) { s.flip(object, 30) },
@@ -120,7 +120,7 @@ func TestASegmentsTwinOutlivesTheSweepAndStandsInForIt(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					s := newScene(t)
 					named := s.produce(2)
-					twin := s.Twin(named)
+					second := s.Duplicate(named)
 					s.produce(1)
 					s.Must(s.sweep())
 					harm(s, named)
@@ -130,7 +130,7 @@ func TestASegmentsTwinOutlivesTheSweepAndStandsInForIt(t *testing.T) {
 
 					if by == "a fold" {
 						s.fold()
-					} else if report := s.repair(); report.Violations > 0 || !strings.Contains(report.Summary(), "from "+twin) {
+					} else if report := s.repair(); report.Violations > 0 || !strings.Contains(report.Summary(), "from "+second) {
 						t.Fatal(report.Summary())
 					}
 					s.expectWhole(nil)
@@ -140,13 +140,13 @@ func TestASegmentsTwinOutlivesTheSweepAndStandsInForIt(t *testing.T) {
 	}
 }
 
-func TestTheTwinOfTheNewestSegmentShowsThatTheBucketIsNoOldCopy(t *testing.T) {
+func TestTheCopyOfTheNewestSegmentShowsThatTheBucketIsNoOldCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		s.grow(1)
 		s.record(time.Minute)
 		newest := s.produce(1)
-		s.Twin(newest)
+		s.Duplicate(newest)
 		s.remove(newest)
 		s.expectNoLoss("the loss of the newest segment")
 	})

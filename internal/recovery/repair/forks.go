@@ -13,7 +13,7 @@ import (
 
 // readForks returns where restores have left the history of earlier table files.
 // Each attempt reads them anew, so that no loss is accepted because they were briefly missing.
-func (t *tableLook) readForks(ctx context.Context) ([]backup.Fork, error) {
+func (t *tableAttempt) readForks(ctx context.Context) ([]backup.Fork, error) {
 	if err := t.findingDonors.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func (t *tableLook) readForks(ctx context.Context) ([]backup.Fork, error) {
 }
 
 // restoredHoles returns a source that has no rows, and covers the holes that restores have made in the table.
-func (t *tableLook) restoredHoles(ctx context.Context) (*source, error) {
+func (t *tableAttempt) restoredHoles(ctx context.Context) (*source, error) {
 	forks, err := t.readForks(ctx)
 	s := &source{load: func(context.Context) (rows, error) { return rows{}, nil }}
 	for _, fork := range forks {
@@ -43,7 +43,7 @@ func (t *tableLook) restoredHoles(ctx context.Context) (*source, error) {
 }
 
 // markRestoredHoles gives the gaps among some stretches those holes, unless they have some already.
-func (t *tableLook) markRestoredHoles(ctx context.Context, stretches []stretch) error {
+func (t *tableAttempt) markRestoredHoles(ctx context.Context, stretches []stretch) error {
 	holes, err := t.restoredHoles(ctx)
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func (t *tableLook) markRestoredHoles(ctx context.Context, stretches []stretch) 
 }
 
 // sharedEnd returns up to where a run of an object's rows lies before the forks that follow the object.
-func (t *tableLook) sharedEnd(forks []backup.Fork, object string, run index.Run) record.Offset {
+func (t *tableAttempt) sharedEnd(forks []backup.Fork, object string, run index.Run) record.Offset {
 	end := run.End
 	for _, fork := range forks {
 		if fork.Follows(object) {
@@ -79,12 +79,12 @@ func (t *tableLook) sharedEnd(forks []backup.Fork, object string, run index.Run)
 }
 
 // passesFork reports whether some of an object's runs reach beyond a fork that follows it.
-func (t *tableLook) passesFork(forks []backup.Fork, object string, runs []index.Run) bool {
+func (t *tableAttempt) passesFork(forks []backup.Fork, object string, runs []index.Run) bool {
 	return slices.ContainsFunc(runs, func(run index.Run) bool { return t.sharedEnd(forks, object, run) < run.End })
 }
 
 // beforeForks returns a source without its rows beyond the forks that follow it.
-func (t *tableLook) beforeForks(forks []backup.Fork, s *source) *source {
+func (t *tableAttempt) beforeForks(forks []backup.Fork, s *source) *source {
 	if !t.passesFork(forks, s.object, s.runs) {
 		return s
 	}
@@ -107,7 +107,7 @@ func (t *tableLook) beforeForks(forks []backup.Fork, s *source) *source {
 
 // startsBeforeForks lowers an object's log start offsets to the forks that follow it.
 // Beyond those, they would hide other events than the ones that were deleted.
-func (t *tableLook) startsBeforeForks(ctx context.Context, object string, starts index.Offsets) (index.Offsets, error) {
+func (t *tableAttempt) startsBeforeForks(ctx context.Context, object string, starts index.Offsets) (index.Offsets, error) {
 	forks, err := t.readForks(ctx)
 	if err != nil {
 		return nil, err

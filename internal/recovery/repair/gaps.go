@@ -1,6 +1,6 @@
 package repair
 
-// The transcript is written every few seconds, and a busy band trims its entries sooner. So the entries
+// The catalog log is written every few seconds, and a busy band trims its entries sooner. So the entries
 // that a repair has at hand have gaps, and it asks copies.FindEntries before it calls their offsets lost.
 
 import (

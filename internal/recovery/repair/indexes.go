@@ -20,12 +20,12 @@ func Indexes(ctx context.Context, cfg Config, cacheBytes int) (*Report, error) {
 	r.onlyIndexes = true
 	r.turn = make(chan struct{}, 1)
 	r.index = index.NewReader(r.store, cacheBytes)
-	err := r.mendIndexes(ctx)
+	err := r.repairIndexes(ctx)
 	r.report.finish(false)
 	return &r.report, err
 }
 
-func (r *run) mendIndexes(ctx context.Context) (err error) {
+func (r *run) repairIndexes(ctx context.Context) (err error) {
 	if err := r.join(ctx); err != nil {
 		return err
 	}
@@ -36,13 +36,13 @@ func (r *run) mendIndexes(ctx context.Context) (err error) {
 	return each(slices.DeleteFunc(slices.Clone(r.allTopics.All()), unnamed), maxParallelSubjects, func(t *topic.Topic) error {
 		r.turn <- struct{}{}
 		defer func() { <-r.turn }()
-		return r.mendTable(ctx, t, nil)
+		return r.repairTable(ctx, t, nil)
 	})
 }
 
 // planIndex is planTable for Indexes.
-func (t *tableLook) planIndex(ctx context.Context) error {
-	t.mending.Chains = map[index.Band]index.Mended{}
+func (t *tableAttempt) planIndex(ctx context.Context) error {
+	t.plan.Chains = map[index.Band]index.RepairedChain{}
 	if err := t.readIndex(ctx); err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (t *tableLook) planIndex(ctx context.Context) error {
 		return err
 	}
 	if startsLost {
-		t.unmended("the log start offsets are lost; run `tarn repair`")
+		t.unrepaired("the log start offsets are lost; run `tarn repair`")
 		return nil
 	}
 	if !t.indexSound {
@@ -59,27 +59,27 @@ func (t *tableLook) planIndex(ctx context.Context) error {
 			return err
 		}
 	}
-	if len(t.done.Mended) == 0 || !t.settled(ctx) {
+	if len(t.done.Repaired) == 0 || !t.settled(ctx) {
 		return nil
 	}
-	for _, m := range t.done.Mended {
+	for _, m := range t.done.Repaired {
 		t.forgone = append(t.forgone, m.Object)
 	}
-	t.commit = t.committing(t.mending, func(context.Context, *index.Edit, *index.Root) (snapshot.State, error) {
+	t.commit = t.committing(t.plan, func(context.Context, *index.Edit, *index.Root) (snapshot.State, error) {
 		return t.table.Root.Iceberg, nil
 	})
 	return nil
 }
 
 // planChains plans the chains that have lost a part, or sets stuck.
-func (t *tableLook) planChains(ctx context.Context) error {
+func (t *tableAttempt) planChains(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{t.completeTails, t.readSnapshot, t.list} {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
 	if !t.allRead {
-		t.unmended("its index and its Iceberg metadata are both damaged; run `tarn repair`")
+		t.unrepaired("its index and its Iceberg metadata are both damaged; run `tarn repair`")
 		t.putOff("it waits for `tarn repair`")
 		return nil
 	}
@@ -92,13 +92,13 @@ func (t *tableLook) planChains(ctx context.Context) error {
 		return nil
 	}
 	for _, band := range slices.Sorted(maps.Keys(rebuilt)) {
-		whole, err := t.mendChain(ctx, band, true)
+		whole, err := t.repairChain(ctx, band, true)
 		if err != nil {
 			return err
 		}
 		// Rows that turn up for a hole would have to go into the snapshot too.
 		unlisted := func(n *index.Node) bool { return n.HasObject() && t.listed[n.Object] == nil }
-		if !whole || slices.ContainsFunc(t.mending.Chains[band].Files, unlisted) {
+		if !whole || slices.ContainsFunc(t.plan.Chains[band].Files, unlisted) {
 			t.putOff("its holes are not as the snapshot has them; run `tarn repair`")
 			return nil
 		}
@@ -107,7 +107,7 @@ func (t *tableLook) planChains(ctx context.Context) error {
 }
 
 // filledAsListed reports whether the filled index has the snapshot's files, and nothing else but holes.
-func (t *tableLook) filledAsListed() bool {
+func (t *tableAttempt) filledAsListed() bool {
 	files := 0
 	for _, chain := range t.chains {
 		for _, s := range chain {

@@ -17,8 +17,8 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// mendIndexes does what a compactor does.
-func (s *scene) mendIndexes(topics ...string) *repair.Report {
+// repairIndexes does what a compactor does.
+func (s *scene) repairIndexes(topics ...string) *repair.Report {
 	cfg := s.config()
 	cfg.Topics = topics
 	return must(repair.Indexes(s.ctx, cfg, 1<<24))
@@ -26,12 +26,12 @@ func (s *scene) mendIndexes(topics ...string) *repair.Report {
 
 // Offsets that are all holes have no file, so only the snapshot's ranges tell of those before the starts.
 func TestALostHeadKeepsTheHolesBeforeTheStarts(t *testing.T) {
-	mends := map[string]func(*scene) *repair.Report{
+	fixes := map[string]func(*scene) *repair.Report{
 		"operator":  func(s *scene) *repair.Report { return s.repair() },
-		"compactor": func(s *scene) *repair.Report { return s.mendIndexes("wide") },
+		"compactor": func(s *scene) *repair.Report { return s.repairIndexes("wide") },
 	}
 	starts := map[string]record.Offset{"in the first hole": 3, "after it": 4, "in the second": 7}
-	for who, mend := range mends {
+	for who, fix := range fixes {
 		for where, start := range starts {
 			t.Run(who+", start "+where, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
@@ -42,7 +42,7 @@ func TestALostHeadKeepsTheHolesBeforeTheStarts(t *testing.T) {
 					before := s.check()
 					s.remove(s.Table(wide).Root.Head())
 
-					if report := mend(s); report.Violations > 0 || len(report.Mended) == 0 {
+					if report := fix(s); report.Violations > 0 || len(report.Repaired) == 0 {
 						t.Fatal(report.Summary())
 					}
 					if after := s.check(); after.Violations > 0 || after.Rows != before.Rows || after.Holes != before.Holes {
@@ -84,8 +84,8 @@ func TestManyIndexesWaitForTheirSecondLookTogether(t *testing.T) {
 		}
 
 		began := time.Now()
-		report := s.mendIndexes(names...)
-		if took := time.Since(began); len(report.Mended) != len(names) || took < 20*time.Second || took > time.Minute {
+		report := s.repairIndexes(names...)
+		if took := time.Since(began); len(report.Repaired) != len(names) || took < 20*time.Second || took > time.Minute {
 			t.Errorf("after %v:\n%s", took, report.Summary())
 		}
 	})
@@ -112,7 +112,7 @@ func (c *stumbling) Read(ctx context.Context, at catalog.Revision, ranges ...cat
 	return c.Catalog.Read(ctx, at, ranges...)
 }
 
-func TestAWideIndexIsMendedThoughSomeReadsOfTheCatalogFail(t *testing.T) {
+func TestAWideIndexIsRepairedThoughSomeReadsOfTheCatalogFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		wide := s.Create("wide", 250*lane.Slots)
@@ -121,7 +121,7 @@ func TestAWideIndexIsMendedThoughSomeReadsOfTheCatalogFail(t *testing.T) {
 
 		cfg := s.config()
 		cfg.Catalog, cfg.Topics = &stumbling{Catalog: s.Catalog, failed: map[string]bool{}}, []string{wide.Name}
-		if report, err := repair.Indexes(s.ctx, cfg, 1<<24); err != nil || len(report.Mended) != 1 {
+		if report, err := repair.Indexes(s.ctx, cfg, 1<<24); err != nil || len(report.Repaired) != 1 {
 			t.Errorf("%v:\n%s", err, report.Summary())
 		}
 	})

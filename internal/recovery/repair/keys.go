@@ -14,8 +14,8 @@ import (
 	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -33,9 +33,9 @@ const (
 	leastSurveyBytes = 256 << 10
 )
 
-// decodeKeys decodes a table's keys, as far as they can be. It plans the mend of
+// decodeKeys decodes a table's keys, as far as they can be. It plans the fix of
 // the first that cannot, and reports whether the rest of the table can be looked at.
-func (t *tableLook) decodeKeys(ctx context.Context, items []catalog.Item) (usable bool, _ error) {
+func (t *tableAttempt) decodeKeys(ctx context.Context, items []catalog.Item) (usable bool, _ error) {
 	var sound, damaged []catalog.Item
 	for _, item := range items {
 		_, err := index.DecodeTable(t.topic.ID, [][]catalog.Item{{item}})
@@ -58,31 +58,31 @@ func (t *tableLook) decodeKeys(ctx context.Context, items []catalog.Item) (usabl
 	case t.onlyIndexes:
 		return len(damaged) == 0, nil
 	case len(damaged) > 0:
-		return false, t.mendKey(ctx, damaged[0])
+		return false, t.repairKey(ctx, damaged[0])
 	case t.table.LayoutRevision == 0 && t.table.Root.Iceberg.LayoutVersion() > 0:
 		t.suspect(layoutKey)
-		return false, t.mendKey(ctx, catalog.Item{Key: layoutKey})
+		return false, t.repairKey(ctx, catalog.Item{Key: layoutKey})
 	}
 	return true, nil
 }
 
-func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
+func (t *tableAttempt) repairKey(ctx context.Context, item catalog.Item) error {
 	txn := catalog.Txn{If: []catalog.Cond{catalog.Unchanged(item.Key, item.Revision), t.topics.Unchanged(t.topic)}}
 	t.commit = func(ctx context.Context) error { return t.send(ctx, cluster.NoObjects, txn) }
 	if strings.HasPrefix(item.Key, index.ProposalPrefix) {
 		txn.Then = []catalog.Op{catalog.Delete(catalog.Key(item.Key))}
-		t.mended(item.Key, "dropped the proposal; compactors make its file again")
+		t.repaired(item.Key, "dropped the proposal; compactors make its file again")
 		return nil
 	}
 
-	originals, err := t.originals(ctx, backup.Damaged{Item: item})
+	originals, err := t.originals(ctx, cataloglog.Damaged{Item: item})
 	if err != nil {
 		return err
 	}
 	// A value can also be unreadable under a good checksum, and the bucket then has the same.
 	if original := originals[item.Key]; original != nil && !bytes.Equal(original, item.Value) {
 		txn.Then = []catalog.Op{catalog.Put(item.Key, original)}
-		t.mended(item.Key, putBack)
+		t.repaired(item.Key, putBack)
 		return nil
 	}
 	if item.Key == index.RootKey(t.topic.ID) {
@@ -114,13 +114,13 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 	layout.Version = version
 	txn.If = append(txn.If, catalog.Unchanged(index.RootKey(t.topic.ID), t.table.Root.Revision))
 	txn.Then = t.table.SetLayout(layout).Then
-	t.mended(item.Key, "%s", action)
+	t.repaired(item.Key, "%s", action)
 	return nil
 }
 
 // pastLayoutFor returns one of values that is at least as new as derived, the layout of the newest files.
 // It knows what the files do not tell: which field each column is, and whether a string is text or JSON.
-func (t *tableLook) pastLayoutFor(derived tablefile.Layout, values []catalog.Item) (_ tablefile.Layout, found bool) {
+func (t *tableAttempt) pastLayoutFor(derived tablefile.Layout, values []catalog.Item) (_ tablefile.Layout, found bool) {
 	for _, value := range values {
 		past, err := index.DecodeTable(t.topic.ID, [][]catalog.Item{{value}})
 		if err == nil && past.Layout.Version >= derived.Version && tablefile.HasGrown(past.Layout, derived) {
@@ -135,7 +135,7 @@ type layoutFiles struct{ samples, others []*index.Node }
 
 // deriveLayout returns a layout with the columns of the newest files. Layouts only
 // grow, so those are all that any file has.
-func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, _ layoutFiles, _ error) {
+func (t *tableAttempt) deriveLayout(ctx context.Context) (_ tablefile.Layout, _ layoutFiles, _ error) {
 	var files, oldest, others []*index.Node
 	for _, p := range t.table.Proposals {
 		files = append(files, index.FileNode(p.Object, p.Info))
@@ -185,7 +185,7 @@ func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, _ lay
 }
 
 // completeLayout adds to a derived layout what only the files' rows can tell.
-func (t *tableLook) completeLayout(ctx context.Context, layout tablefile.Layout, files layoutFiles) (_ tablefile.Layout, err error) {
+func (t *tableAttempt) completeLayout(ctx context.Context, layout tablefile.Layout, files layoutFiles) (_ tablefile.Layout, err error) {
 	if layout.Extra && len(layout.Typed) > 0 {
 		var survey shred.TextSurvey
 		err = t.surveyTexts(ctx, layout, files, &survey)
@@ -196,7 +196,7 @@ func (t *tableLook) completeLayout(ctx context.Context, layout tablefile.Layout,
 
 // surveyTexts finds out what a derived layout's columns hold, from the first page group of each
 // sample. While that leaves a doubt it reads on, through whole files.
-func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, files layoutFiles, survey *shred.TextSurvey) error {
+func (t *tableAttempt) surveyTexts(ctx context.Context, layout tablefile.Layout, files layoutFiles, survey *shred.TextSurvey) error {
 	for _, file := range files.samples {
 		if _, err := t.surveyFile(ctx, file, survey, 1); err != nil {
 			return err
@@ -204,7 +204,7 @@ func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, fi
 	}
 	bytesLeft := maxSurveyBytes
 	for _, file := range slices.Concat(files.others, files.samples) {
-		if bytesLeft <= 0 || !survey.Doubts(layout.Typed) {
+		if bytesLeft <= 0 || !survey.IsUndecided(layout.Typed) {
 			break
 		}
 		readBytes, err := t.surveyFile(ctx, file, survey, math.MaxInt)
@@ -218,8 +218,8 @@ func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, fi
 }
 
 // surveyFile shows a survey the first page groups of a file. It passes over
-// damage: the rest of the repair mends that, and needs a layout first.
-func (t *tableLook) surveyFile(ctx context.Context, file *index.Node, survey *shred.TextSurvey, groups int) (readBytes int, _ error) {
+// damage: the rest of the repair fixes that, and needs a layout first.
+func (t *tableAttempt) surveyFile(ctx context.Context, file *index.Node, survey *shred.TextSurvey, groups int) (readBytes int, _ error) {
 	if !file.HasObject() {
 		return 0, nil
 	}

@@ -32,8 +32,8 @@ type laneMemory struct {
 	nextID record.ProducerID
 }
 
-// A laneLook is an attempt at a lane.
-type laneLook struct {
+// A laneAttempt is one attempt to repair a lane.
+type laneAttempt struct {
 	*run
 	*attempt
 	memory      *laneMemory
@@ -45,20 +45,20 @@ type laneLook struct {
 	checkpoint *lane.Checkpoint
 	entries    []*lane.Entry
 
-	mend    *lane.Mend
-	changed bool     // the mend is to be committed
+	fix     *lane.Repair
+	changed bool     // the fix is to be committed
 	givenUp []string // the objects with producers that it does without
 }
 
-func (r *run) mendLane(ctx context.Context, id lane.ID, afterTables bool) error {
+func (r *run) repairLane(ctx context.Context, id lane.ID, afterTables bool) error {
 	memory := new(laneMemory)
 	look := func(ctx context.Context, a *attempt) error {
-		return (&laneLook{run: r, attempt: a, memory: memory, id: id, afterTables: afterTables}).look(ctx)
+		return (&laneAttempt{run: r, attempt: a, memory: memory, id: id, afterTables: afterTables}).look(ctx)
 	}
 	return r.settle(ctx, subject{name: fmt.Sprint("lane ", id), look: look})
 }
 
-func (l *laneLook) look(ctx context.Context) (err error) {
+func (l *laneAttempt) look(ctx context.Context) (err error) {
 	if l.topics = l.allTopics; len(l.topics.Tenants(l.id)) == 0 {
 		return nil
 	}
@@ -74,7 +74,7 @@ func (l *laneLook) look(ctx context.Context) (err error) {
 		return err
 	}
 
-	l.mend = lane.NewMend(l.id, l.band)
+	l.fix = lane.NewRepair(l.id, l.band)
 	found := 0
 	for _, part := range []func(context.Context) (int, error){l.planSpills, l.planCold, l.planHot} {
 		n, err := part(ctx)
@@ -94,7 +94,7 @@ func (l *laneLook) look(ctx context.Context) (err error) {
 	return nil
 }
 
-func (l *laneLook) read(ctx context.Context) (err error) {
+func (l *laneAttempt) read(ctx context.Context) (err error) {
 	l.band, err = l.log.ReadBand(ctx, l.id.Band())
 	if err != nil {
 		return err
@@ -104,10 +104,10 @@ func (l *laneLook) read(ctx context.Context) (err error) {
 }
 
 // nowMs is for telling an operator whether a hold is over. Brokers decide that.
-func (l *laneLook) nowMs() int64 { return time.Now().UnixMilli() }
+func (l *laneAttempt) nowMs() int64 { return time.Now().UnixMilli() }
 
 // planSpills drops the damaged spills that no table needs any more.
-func (l *laneLook) planSpills(ctx context.Context) (found int, _ error) {
+func (l *laneAttempt) planSpills(ctx context.Context) (found int, _ error) {
 	folded, err := index.ReadFolded(ctx, l.catalog, l.topics, l.id)
 	if err != nil {
 		return 0, err
@@ -124,15 +124,15 @@ func (l *laneLook) planSpills(ctx context.Context) (found int, _ error) {
 		l.suspect(spill.Object)
 		switch {
 		case !folded.LacksSpill(spill):
-			l.mend.DropSpill(spill)
+			l.fix.DropSpill(spill)
 			l.changed = true
-			l.mended(spill.Object, "dropped a spill whose events are all in their tables")
+			l.repaired(spill.Object, "dropped a spill whose events are all in their tables")
 		case !l.afterTables:
 			l.run.mu.Lock()
 			l.neededSpills[l.id] = append(l.neededSpills[l.id], spill.Object)
 			l.run.mu.Unlock()
 		case !l.DryRun: // in which the tables' own findings say what would happen
-			l.unmended("%s is damaged, and has entries that a table of %s still lacks", spill.Object, l.tenants())
+			l.unrepaired("%s is damaged, and has entries that a table of %s still lacks", spill.Object, l.tenants())
 		}
 	}
 	return found, nil
@@ -157,7 +157,7 @@ func (r *run) readSpills(ctx context.Context, spills []lane.Spill) (map[lane.Ext
 	return sound, err
 }
 
-func (l *laneLook) planCold(ctx context.Context) (found int, _ error) {
+func (l *laneAttempt) planCold(ctx context.Context) (found int, _ error) {
 	for _, run := range l.checkpoint.Cold {
 		damage, err := confirm(ctx, func(ctx context.Context) error { return l.log.VerifyCold(ctx, run) })
 		if err != nil {
@@ -169,14 +169,14 @@ func (l *laneLook) planCold(ctx context.Context) (found int, _ error) {
 		found++
 		l.suspect(run.Object)
 		l.giveUp(run.Object)
-		l.mend.HoldCold(run)
+		l.fix.HoldCold(run)
 	}
 	return found, nil
 }
 
 // planHot looks for the producers of a damaged checkpoint in the catalog's entries,
 // and then in the brokers' memory. Those of a later entry's lost claim are only there.
-func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
+func (l *laneAttempt) planHot(ctx context.Context) (found int, _ error) {
 	damage, err := confirm(ctx, func(ctx context.Context) error {
 		if _, err := l.log.Whole(ctx, l.checkpoint.After(l.entries)); err != nil {
 			return err
@@ -186,7 +186,7 @@ func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
 	if damage == nil {
 		return 0, err
 	}
-	if _, err := confirm(ctx, func(ctx context.Context) error { return l.mend.ReadClaims(ctx, l.log) }); err != nil {
+	if _, err := confirm(ctx, func(ctx context.Context) error { return l.fix.ReadClaims(ctx, l.log) }); err != nil {
 		return 0, err
 	}
 	object := damagedHot(l.checkpoint, damage)
@@ -195,9 +195,9 @@ func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
 		object = lost.Pointer.Trailer.Object
 	}
 	l.suspect(object)
-	if !lacksClaim && l.mend.DeriveHot() {
+	if !lacksClaim && l.fix.DeriveHot() {
 		l.changed = true
-		l.mended(object, "worked out the producers' sequence numbers from the lane's entries")
+		l.repaired(object, "worked out the producers' sequence numbers from the lane's entries")
 		return 1, nil
 	}
 	if len(l.entries) == 0 {
@@ -211,7 +211,7 @@ func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
 		return 1, nil
 	}
 	l.giveUp(object)
-	return 1, l.mend.HoldHot(l.memory.nextID, object)
+	return 1, l.fix.HoldHot(l.memory.nextID, object)
 }
 
 // damagedHot returns the object that an error of VerifyHot is about.
@@ -229,7 +229,7 @@ func damagedHot(c *lane.Checkpoint, damage error) string {
 // askBrokers waits for a broker that has the lane's producers in memory to store
 // them again. The wait is also long enough for brokers to drop the producer ids that
 // they had in hand, so that no producer which starts afterwards is held.
-func (l *laneLook) askBrokers(ctx context.Context, object string, ends [lane.Slots]record.Offset) error {
+func (l *laneAttempt) askBrokers(ctx context.Context, object string, ends [lane.Slots]record.Offset) error {
 	nextID, err := l.cluster.NextProducerID(ctx)
 	if err != nil {
 		return inspect.UnreachableError{Err: err}
@@ -244,7 +244,7 @@ func (l *laneLook) askBrokers(ctx context.Context, object string, ends [lane.Slo
 			return err
 		}
 		if now.Hot != l.checkpoint.Hot {
-			l.mended(object, "a broker had the producers' sequence numbers in memory, and stored them again")
+			l.repaired(object, "a broker had the producers' sequence numbers in memory, and stored them again")
 			return nil
 		}
 	}
@@ -253,37 +253,37 @@ func (l *laneLook) askBrokers(ctx context.Context, object string, ends [lane.Slo
 }
 
 // giveUp does without the producers in a damaged object. The caller holds them.
-func (l *laneLook) giveUp(object string) {
+func (l *laneAttempt) giveUp(object string) {
 	l.changed = true
 	l.givenUp = append(l.givenUp, object)
 }
 
 // planHold reports the lane's hold, new or old, and lifts it if the loss is accepted.
-func (l *laneLook) planHold() {
-	hold := l.mend.Hold()
+func (l *laneAttempt) planHold() {
+	hold := l.fix.Hold()
 	switch {
 	case l.commit != nil:
 	case hold.Lasts(l.nowMs()) && !l.AcceptLoss:
 		l.left.LostProducers = append(l.left.LostProducers, l.loss(hold.Object))
 		for _, object := range l.givenUp {
-			l.mended(object, "opened the lane to new producers, and to those that are not idempotent")
+			l.repaired(object, "opened the lane to new producers, and to those that are not idempotent")
 		}
 	case l.AcceptLoss && hold != lane.Hold{}:
 		loss := l.loss(hold.Object)
 		loss.Accepted = !l.DryRun
 		l.done.LostProducers = append(l.done.LostProducers, loss)
-		l.mend.Release()
+		l.fix.Release()
 		l.changed = true
 	default:
 		for _, object := range l.givenUp {
-			l.mended(object, "did without its producers, which have been idle for longer than they are remembered")
+			l.repaired(object, "did without its producers, which have been idle for longer than they are remembered")
 		}
 	}
 }
 
-func (l *laneLook) install(ctx context.Context) error {
-	// Only now, since it takes seconds in which the sweep may take segments that tables could be mended from.
-	if l.mend.Appends() {
+func (l *laneAttempt) install(ctx context.Context) error {
+	// Only now, since it takes seconds in which the sweep may take segments that tables could be repaired from.
+	if l.fix.Appends() {
 		if err := l.catchUp(ctx); err != nil {
 			return inspect.UnreachableError{Err: err}
 		}
@@ -296,13 +296,13 @@ func (l *laneLook) install(ctx context.Context) error {
 		return err
 	}
 	generation := l.cluster.Generation()
-	if err := l.mend.Stage(ctx, l.store, l.cluster.NewName()); err != nil {
+	if err := l.fix.Stage(ctx, l.store, l.cluster.NewName()); err != nil {
 		return err
 	}
-	return l.withAccount(ctx, &l.done, func() error { return l.sendMend(ctx, generation) })
+	return l.withAccount(ctx, &l.done, func() error { return l.sendRepair(ctx, generation) })
 }
 
-// catchUp has stored claims committed, if the catalog may have been put back. Once is enough for a run.
+// catchUp has stored claims committed, if the catalog may have been rolled back. Once is enough for a run.
 func (r *run) catchUp(ctx context.Context) error {
 	if err := r.catchingUp.Acquire(ctx, 1); err != nil {
 		return err
@@ -319,14 +319,14 @@ func (r *run) catchUp(ctx context.Context) error {
 // maxAppendTries bounds the races that one attempt may lose to the entries of the band's other lanes.
 const maxAppendTries = 32
 
-func (l *laneLook) sendMend(ctx context.Context, generation cluster.Generation) error {
+func (l *laneAttempt) sendRepair(ctx context.Context, generation cluster.Generation) error {
 	for range maxAppendTries {
-		txn, err := l.mend.Txn(ctx, l.catalog)
+		txn, err := l.fix.Txn(ctx, l.catalog)
 		if err != nil {
 			return err
 		}
 		txn.If = append(txn.If, l.topics.Guard())
-		if !l.mend.Appends() {
+		if !l.fix.Appends() {
 			return l.send(ctx, generation, txn)
 		}
 		if err := l.sendToBand(ctx, generation, txn); !errors.Is(err, catalog.ErrConflict) {
@@ -336,7 +336,7 @@ func (l *laneLook) sendMend(ctx context.Context, generation cluster.Generation) 
 	return catalog.ErrConflict
 }
 
-func (l *laneLook) loss(object string) ProducerLoss {
+func (l *laneAttempt) loss(object string) ProducerLoss {
 	loss := ProducerLoss{Lane: uint32(l.id), Object: object}
 	for _, t := range l.topics.Tenants(l.id) {
 		loss.Topics = append(loss.Topics, t.Topic.Name)
@@ -344,4 +344,4 @@ func (l *laneLook) loss(object string) ProducerLoss {
 	return loss
 }
 
-func (l *laneLook) tenants() string { return strings.Join(l.loss("").Topics, ", ") }
+func (l *laneAttempt) tenants() string { return strings.Join(l.loss("").Topics, ", ") }

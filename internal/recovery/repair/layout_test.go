@@ -57,18 +57,18 @@ func TestALostLayoutGetsItsPlansBackFromABackupUnlessAFileIsNewer(t *testing.T) 
 
 			s.write(catalog.Put(index.LayoutKey(s.orders.ID), []byte("?")))
 			s.repair()
-			mended := s.Table(s.orders).Layout
-			if mended.Version <= lost.Version {
-				t.Errorf("the layout has version %d, after %d", mended.Version, lost.Version)
+			repaired := s.Table(s.orders).Layout
+			if repaired.Version <= lost.Version {
+				t.Errorf("the layout has version %d, after %d", repaired.Version, lost.Version)
 			}
 			if fileIsNewer {
-				if len(mended.Typed) != 3 {
-					t.Errorf("the columns are %+v", mended.Typed)
+				if len(repaired.Typed) != 3 {
+					t.Errorf("the columns are %+v", repaired.Typed)
 				}
 				return
 			}
 			// The first schema is from another subject, so compactors do not bring it up again.
-			again := must(evolve.Evolve(mended, []shred.Schema{either}))
+			again := must(evolve.Evolve(repaired, []shred.Schema{either}))
 			if got, want := again.Plans[len(again.Plans)-1].Root.Fields[0].Column, lost.Typed[1].ID; got != want {
 				t.Errorf("JSON text goes into column %d, and went into %d", got, want)
 			}

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -18,7 +18,7 @@ func TestLostMarksAreWrittenAgainFromTheBackups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		s.grow(2)
-		im, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
+		obj, _, err := cataloglog.Save(s.ctx, s.Cluster, s.Store)
 		must(0, err)
 		loseMarks := func() {
 			for _, mark := range s.Store.Objects(cluster.Folder) {
@@ -34,7 +34,7 @@ func TestLostMarksAreWrittenAgainFromTheBackups(t *testing.T) {
 			t.Fatalf("with another cluster's catalog: %v", err)
 		}
 
-		if report := s.repair(); len(report.Mended) != 1 {
+		if report := s.repair(); len(report.Repaired) != 1 {
 			t.Fatal(report.Summary())
 		}
 		must(cluster.Join(s.ctx, s.Catalog, s.Store))
@@ -42,8 +42,8 @@ func TestLostMarksAreWrittenAgainFromTheBackups(t *testing.T) {
 
 		// The bucket knows of a later revision than the catalog has.
 		loseMarks()
-		im.Revision += 1 << 20
-		_, _, err = backup.Put(s.ctx, s.Store, im)
+		obj.Revision += 1 << 20
+		_, _, err = cataloglog.Put(s.ctx, s.Store, obj)
 		must(0, err)
 		if _, err := repair.Run(s.ctx, s.config()); !errors.Is(err, cluster.ErrMismatch) {
 			t.Errorf("with a catalog that has gone back: %v", err)
@@ -54,7 +54,7 @@ func TestLostMarksAreWrittenAgainFromTheBackups(t *testing.T) {
 func TestTheNewestMarkIsWrittenAgainOnlyInABucketThatIsUpToDate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		recorder := backup.NewRecorder(backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger})
+		recorder := cataloglog.NewRecorder(cataloglog.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger})
 		s.grow(1)
 		must(0, recorder.Record(s.ctx))
 		old := s.config()
@@ -72,21 +72,21 @@ func TestTheNewestMarkIsWrittenAgainOnlyInABucketThatIsUpToDate(t *testing.T) {
 		}
 
 		s.loseNewestMark()
-		if report := s.repair(); len(report.Mended) != 1 {
+		if report := s.repair(); len(report.Repaired) != 1 {
 			t.Fatal(report.Summary())
 		}
 		must(cluster.Join(s.ctx, s.Catalog, s.Store))
 	})
 }
 
-func TestTheNewestMarkIsWrittenAgainThoughEveryImageIsDamaged(t *testing.T) {
+func TestTheNewestMarkIsWrittenAgainThoughEveryLogObjectIsDamaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		s.grow(1)
-		must(0, backup.NewRecorder(backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger}).Record(s.ctx))
+		must(0, cataloglog.NewRecorder(cataloglog.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger}).Record(s.ctx))
 		must(0, s.Cluster.Mark(s.ctx))
-		for _, image := range s.Store.Objects(backup.Folder) {
-			must(0, s.Store.Put(s.ctx, image.Name, []byte("damaged")))
+		for _, logObject := range s.Store.Objects(cataloglog.Folder) {
+			must(0, s.Store.Put(s.ctx, logObject.Name, []byte("damaged")))
 		}
 		s.loseNewestMark()
 		s.repair()
@@ -118,12 +118,12 @@ func TestARepairGivesUpNoEventThatOnlyACopyOfTheBucketLacks(t *testing.T) {
 			s := newScene(t)
 			s.grow(1)
 			must(0, s.Cluster.Mark(s.ctx))
-			recorder := backup.NewRecorder(backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger})
+			recorder := cataloglog.NewRecorder(cataloglog.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger})
 			must(0, recorder.Record(s.ctx))
 			copied := s.copyBucket()
 			s.produce(1)
 			if running {
-				// No image tells of the event yet, so only the node can give the copy away.
+				// No log object tells of the event yet, so only the node can give the copy away.
 				go func() { _ = must(cluster.Join(s.ctx, s.Catalog, s.Store)).Run(s.ctx) }()
 			} else {
 				must(0, recorder.Record(s.ctx))
@@ -138,19 +138,19 @@ func TestARepairGivesUpNoEventThatOnlyACopyOfTheBucketLacks(t *testing.T) {
 	}
 }
 
-func TestABackupVouchesForABucketThatHasLostItsLastImageAndSegment(t *testing.T) {
+func TestABackupConfirmsABucketThatHasLostItsLastLogObjectAndSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		recorder := backup.NewRecorder(backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger})
+		recorder := cataloglog.NewRecorder(cataloglog.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger})
 		s.grow(1)
 		must(0, recorder.Record(s.ctx))
 		segment := s.produce(1)
-		earlier := s.Store.Objects(backup.Folder)
+		earlier := s.Store.Objects(cataloglog.Folder)
 		must(0, recorder.Record(s.ctx))
 		s.remove(segment)
-		for _, image := range s.Store.Objects(backup.Folder) {
-			if !slices.Contains(earlier, image) {
-				s.remove(image.Name)
+		for _, logObject := range s.Store.Objects(cataloglog.Folder) {
+			if !slices.Contains(earlier, logObject) {
+				s.remove(logObject.Name)
 			}
 		}
 		if _, err := repair.Run(s.ctx, s.config()); !errors.Is(err, cluster.ErrOldBucket) {

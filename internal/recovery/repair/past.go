@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/copies"
@@ -21,10 +22,10 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// past returns the newest value that the catalog's backups and its transcript have
+// past returns the newest value that the catalog's backups and its catalog log have
 // of each key in a range.
 func (r *run) past(ctx context.Context, keys catalog.Range) ([]catalog.Item, error) {
-	return backup.Search(ctx, envelopes{r.store}, r.cluster.Identity(), keys)
+	return cataloglog.Search(ctx, envelopes{r.store}, r.cluster.Identity(), keys)
 }
 
 // pastOfBoth is past for the entries of bands, and for those that their lanes had before an upgrade.
@@ -41,7 +42,7 @@ func (r *run) pastOfBoth(ctx context.Context, ofBands, ofLanes catalog.Range) ([
 	return append(items, earlier...), err
 }
 
-// searchEntries returns all that the backups and the transcript have.
+// searchEntries returns all that the backups and the catalog log have.
 func (r *run) searchEntries(ctx context.Context) ([]catalog.Item, error) {
 	items, err := r.pastOfBoth(ctx, catalog.Prefix(lane.BandPrefix), catalog.Prefix(lane.EntryPrefix))
 	for _, item := range items {
@@ -67,9 +68,9 @@ func (s envelopes) Get(ctx context.Context, name string, r objstore.Range) ([]by
 
 // pastEntries returns those of a lane that may have been in its lost spills, in no order.
 //
-// A search reads minutes of the transcript, so all lanes that ask at once share
+// A search reads minutes of the catalog log, so all lanes that ask at once share
 // one, and each asks again only when it has lost another spill.
-func (t *tableLook) pastEntries(ctx context.Context, share topic.Share, tail *tail, known []*lane.Entry) ([]*lane.Entry, error) {
+func (t *tableAttempt) pastEntries(ctx context.Context, share topic.Share, tail *tail, known []*lane.Entry) ([]*lane.Entry, error) {
 	id, lost := share.Lane, tail.lostSpills
 	key := fmt.Sprint(share, lost[len(lost)-1].Extent)
 	t.memory.mu.Lock()
@@ -108,11 +109,11 @@ func (t *tableLook) pastEntries(ctx context.Context, share topic.Share, tail *ta
 }
 
 // readCopies returns the entries of those spills that have a sound copy. One that is too new for
-// that may be too new for the transcript as well, but its checkpoint's trimmed entries are still there.
+// that may be too new for the catalog log as well, but its checkpoint's trimmed entries are still there.
 func (r *run) readCopies(ctx context.Context, id lane.ID, spills []lane.Spill) (map[lane.Spill][]*lane.Entry, error) {
 	var backedUp []lane.Spill
 	for _, spill := range spills {
-		backedUp = append(backedUp, backup.CopyOf(spill))
+		backedUp = append(backedUp, cataloglog.CopyOf(spill))
 	}
 	sound, err := r.readSpills(ctx, backedUp)
 	if err != nil {
@@ -139,7 +140,7 @@ func (r *run) readCopies(ctx context.Context, id lane.ID, spills []lane.Spill) (
 
 // pastBlocks returns the blocks of a band's entries that have left the catalog, as
 // far as their segments are still there. A busy lane is trimmed long before that ends.
-func (t *tableLook) pastBlocks(ctx context.Context, band index.Band) (sources []*source, _ error) {
+func (t *tableAttempt) pastBlocks(ctx context.Context, band index.Band) (sources []*source, _ error) {
 	entries, err := t.unsweptEntries(ctx)
 	if err != nil {
 		return nil, err
@@ -160,7 +161,7 @@ func (t *tableLook) pastBlocks(ctx context.Context, band index.Band) (sources []
 
 // unsweptEntries returns the past entries of the topic's lanes whose segments are in the bucket.
 // Each attempt finds them anew, since more have left the catalog by then.
-func (t *tableLook) unsweptEntries(ctx context.Context) (map[topic.Share][]*lane.Entry, error) {
+func (t *tableAttempt) unsweptEntries(ctx context.Context) (map[topic.Share][]*lane.Entry, error) {
 	if err := t.findingDonors.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -202,19 +203,19 @@ func (t *tableLook) unsweptEntries(ctx context.Context) (map[topic.Share][]*lane
 }
 
 // readHistories returns those of the topic's shares, without gaps from its oldest damage on if the bucket can fill them.
-func (t *tableLook) readHistories(ctx context.Context, oldestSegment cluster.Generation) (histories []*history, _ error) {
+func (t *tableAttempt) readHistories(ctx context.Context, oldestSegment cluster.Generation) (histories []*history, _ error) {
 	items, err := t.entrySearch.Get(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var seekers []copies.Seeker
 	for share, tail := range t.tails {
-		transcribed, err := share.Lane.EntriesIn(items)
+		logged, err := share.Lane.EntriesIn(items)
 		if err != nil {
 			return nil, err
 		}
 		sinceMs := t.damagedSince(index.BandOf(share.Lane))
-		h := newHistory(share, slices.Concat(transcribed, tail.entries), func(e *lane.Entry) bool { return e.TimeMs >= sinceMs })
+		h := newHistory(share, slices.Concat(logged, tail.entries), func(e *lane.Entry) bool { return e.TimeMs >= sinceMs })
 		h.oldest = max(oldestSegment, generationMargin) - generationMargin
 		histories = append(histories, h)
 		seekers = append(seekers, h.seeker(tail.checkpoint))
@@ -223,7 +224,7 @@ func (t *tableLook) readHistories(ctx context.Context, oldestSegment cluster.Gen
 }
 
 // damagedSince returns a time before which no event was committed that a band must write again.
-func (t *tableLook) damagedSince(band index.Band) int64 {
+func (t *tableAttempt) damagedSince(band index.Band) int64 {
 	sinceMs := int64(math.MaxInt64)
 	for _, s := range t.chains[band] {
 		if s.node == nil {

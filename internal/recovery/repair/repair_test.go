@@ -19,8 +19,8 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -139,7 +139,7 @@ var harms = []harm{
 	}},
 	{name: "lost file whose segments only a backup names", do: func(s *scene) offsetSet {
 		s.produce(3)
-		_, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
+		_, _, err := cataloglog.Save(s.ctx, s.Cluster, s.Store)
 		s.Must(err)
 		file := s.fold()
 		s.trim()
@@ -227,7 +227,7 @@ var harms = []harm{
 	}},
 	{name: "lost spill that a backup has", do: func(s *scene) offsetSet {
 		spill := s.spill(func() {
-			_, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
+			_, _, err := cataloglog.Save(s.ctx, s.Cluster, s.Store)
 			s.Must(err)
 		})
 		s.flip(spill, -9)
@@ -318,7 +318,7 @@ func (s *scene) expectLost(report *repair.Report, want offsetSet) {
 	}
 }
 
-func TestAllThatCanBeDerivedIsMendedAndTheRestIsNamedAndWaitsToBeAccepted(t *testing.T) {
+func TestAllThatCanBeDerivedIsRepairedAndTheRestIsNamedAndWaitsToBeAccepted(t *testing.T) {
 	tier.Slow(t)
 	eachHarm(t, func(t *testing.T, h harm) {
 		play(t, h, func(s *scene, lost offsetSet) {
@@ -335,7 +335,7 @@ func TestAllThatCanBeDerivedIsMendedAndTheRestIsNamedAndWaitsToBeAccepted(t *tes
 
 			report := s.repair()
 			s.expectLost(report, lost)
-			if mendedAll := report.Violations == 0 && len(report.Mended) > 0; mendedAll != (len(lost) == 0) {
+			if fixedAll := report.Violations == 0 && len(report.Repaired) > 0; fixedAll != (len(lost) == 0) {
 				s.t.Fatalf("with %d events lost:\n%s", len(lost), report.Summary())
 			}
 			if len(lost) > 0 {
@@ -349,7 +349,7 @@ func TestAllThatCanBeDerivedIsMendedAndTheRestIsNamedAndWaitsToBeAccepted(t *tes
 					s.t.Fatal(report.Summary())
 				}
 			}
-			if again := s.repair(acceptLoss); again.Violations+len(again.Mended)+len(again.Lost) > 0 {
+			if again := s.repair(acceptLoss); again.Violations+len(again.Repaired)+len(again.Lost) > 0 {
 				s.t.Errorf("a second repair:\n%s", again.Summary())
 			}
 			s.expectWhole(lost)
@@ -422,10 +422,10 @@ func eachWrite(t *testing.T, h harm, interrupt func(s *scene, kill func(), do fu
 				return do()
 			}))
 			reached = writes.Load() >= point
-			// Or it could do damage, and hide that by mending it.
-			for _, m := range report.Mended {
+			// Or it could do damage, and hide that by repairing it.
+			for _, m := range report.Repaired {
 				if !strings.Contains(foreseen.Summary(), m.Object) {
-					s.t.Errorf("it had to mend %v", m)
+					s.t.Errorf("it had to repair %v", m)
 				}
 			}
 			after(s, lost, report, err)
@@ -533,7 +533,7 @@ func TestASoundClusterThatMovesOnAtAnyPointIsLeftAlone(t *testing.T) {
 				return do()
 			})
 			report := s.repair(acceptLoss, func(cfg *repair.Config) { cfg.Store = store })
-			if report.Violations+len(report.Mended)+len(report.Lost) > 0 {
+			if report.Violations+len(report.Repaired)+len(report.Lost) > 0 {
 				t.Fatalf("with a sweep before request %d:\n%s", point, report.Summary())
 			}
 			reached = requests.Load() >= point
@@ -693,7 +693,7 @@ func TestALostHeadIsRebuilt(t *testing.T) {
 		s.Produce(wide)
 		before, head := s.nodes(wide), s.Table(wide).Root.Objects()[0]
 		s.remove(head)
-		if report := s.repair(); report.Violations > 0 || len(report.Mended) != 1 || report.Mended[0].Object != head {
+		if report := s.repair(); report.Violations > 0 || len(report.Repaired) != 1 || report.Repaired[0].Object != head {
 			t.Fatal(report.Summary())
 		}
 		names := func(nodes []*index.Node) (names []string) {
@@ -861,7 +861,7 @@ func TestAPlainRepairTakesLostStartsFromTheRoot(t *testing.T) {
 }
 
 // The table commits before each of the repair's commits, for as long as it is not paused.
-func TestABusyTableIsPausedUntilItIsMended(t *testing.T) {
+func TestABusyTableIsPausedUntilItIsRepaired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		file := s.grow(3)[1]

@@ -18,8 +18,8 @@ type Report struct {
 	Violations int  `json:"violations"`
 	DryRun     bool `json:"dry_run"`
 
-	Mended   []Mend    `json:"mended"`
-	Unmended []Problem `json:"unmended"`
+	Repaired   []Fix     `json:"mended"`
+	Unrepaired []Problem `json:"unmended"`
 
 	Lost          []Loss         `json:"lost"`
 	LostEvents    int64          `json:"lost_events"`   // the offsets of Lost, less EarlierHoles
@@ -30,8 +30,8 @@ type Report struct {
 	Accounts []string `json:"accounts"`
 }
 
-// A Mend is damage that was undone, with no event lost.
-type Mend struct {
+// A Fix is damage that was undone, with no event lost.
+type Fix struct {
 	In     string `json:"in"`
 	Object string `json:"object"` // or catalog key
 	How    string `json:"how"`
@@ -70,33 +70,33 @@ type ProducerLoss struct {
 }
 
 func (r *Report) add(more *Report) {
-	r.Mended = append(r.Mended, more.Mended...)
-	r.Unmended = append(r.Unmended, more.Unmended...)
+	r.Repaired = append(r.Repaired, more.Repaired...)
+	r.Unrepaired = append(r.Unrepaired, more.Unrepaired...)
 	r.Lost = append(r.Lost, more.Lost...)
 	r.LostProducers = append(r.LostProducers, more.LostProducers...)
 	r.Accounts = append(r.Accounts, more.Accounts...)
 }
 
-// mentions reports whether an object was mended, or has lost events.
+// mentions reports whether an object was repaired, or has lost events.
 func (r *Report) mentions(object string) bool {
-	return slices.ContainsFunc(r.Mended, func(m Mend) bool { return m.Object == object }) ||
+	return slices.ContainsFunc(r.Repaired, func(m Fix) bool { return m.Object == object }) ||
 		slices.ContainsFunc(r.Lost, func(l Loss) bool { return l.Object == object })
 }
 
 // finish sorts the lists, drops what was reported twice, and works out the totals.
 func (r *Report) finish(dryRun bool) {
 	r.DryRun = dryRun
-	r.Mended = tidy(r.Mended, func(a, b Mend) int { return cmp.Or(cmp.Compare(a.In, b.In), cmp.Compare(a.Object, b.Object)) })
-	r.Unmended = tidy(r.Unmended, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.In, b.In), cmp.Compare(a.What, b.What)) })
+	r.Repaired = tidy(r.Repaired, func(a, b Fix) int { return cmp.Or(cmp.Compare(a.In, b.In), cmp.Compare(a.Object, b.Object)) })
+	r.Unrepaired = tidy(r.Unrepaired, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.In, b.In), cmp.Compare(a.What, b.What)) })
 	r.Lost = tidy(r.Lost, func(a, b Loss) int {
 		return cmp.Or(cmp.Compare(a.Topic, b.Topic), cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.First, b.First))
 	})
 	r.LostProducers = tidy(r.LostProducers, func(a, b ProducerLoss) int { return cmp.Compare(a.Lane, b.Lane) })
 	r.Accounts = tidy(r.Accounts, strings.Compare)
 
-	r.Violations, r.LostEvents, r.EarlierHoles = len(r.Unmended), 0, 0
+	r.Violations, r.LostEvents, r.EarlierHoles = len(r.Unrepaired), 0, 0
 	if dryRun {
-		r.Violations += len(r.Mended)
+		r.Violations += len(r.Repaired)
 	}
 	for _, l := range r.Lost {
 		r.LostEvents += int64(l.End-l.First) - l.earlierHoles
@@ -121,7 +121,7 @@ func tidy[T any](items []T, compare func(a, b T) int) []T {
 	return slices.CompactFunc(items, func(a, b T) bool { return compare(a, b) == 0 })
 }
 
-func (m Mend) String() string    { return fmt.Sprintf("%s: %s: %s", m.In, m.Object, m.How) }
+func (m Fix) String() string     { return fmt.Sprintf("%s: %s: %s", m.In, m.Object, m.How) }
 func (p Problem) String() string { return fmt.Sprintf("%s: %s", p.In, p.What) }
 
 func (l Loss) String() string {
@@ -145,20 +145,20 @@ func (r *Report) Summary() string {
 	var b strings.Builder
 	if r.DryRun {
 		b.WriteString("This is a dry run. Nothing has been changed.\n")
-		fmt.Fprintf(&b, "can mend    %d\n", len(r.Mended))
+		fmt.Fprintf(&b, "can repair  %d\n", len(r.Repaired))
 	} else {
-		fmt.Fprintf(&b, "mended      %d\n", len(r.Mended))
+		fmt.Fprintf(&b, "repaired    %d\n", len(r.Repaired))
 	}
-	list(&b, r.Mended)
+	list(&b, r.Repaired)
 	fmt.Fprintf(&b, "lost        %d events in %d ranges, and producer state in %d lanes\n", r.LostEvents, len(r.Lost), len(r.LostProducers))
 	list(&b, r.Lost)
 	if r.EarlierHoles > 0 {
 		fmt.Fprintf(&b, "  %d of those offsets were holes already, and are not counted\n", r.EarlierHoles)
 	}
 	list(&b, r.LostProducers)
-	if len(r.Unmended) > 0 {
-		fmt.Fprintf(&b, "not mended  %d\n", len(r.Unmended))
-		list(&b, r.Unmended)
+	if len(r.Unrepaired) > 0 {
+		fmt.Fprintf(&b, "unrepaired  %d\n", len(r.Unrepaired))
+		list(&b, r.Unrepaired)
 	}
 	for _, account := range r.Accounts {
 		fmt.Fprintf(&b, "account     %s\n", account)

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -39,7 +39,7 @@ func TestADamagedTopicIsPutBackOnlyAsItWas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		s.grow(1)
-		_, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
+		_, _, err := cataloglog.Save(s.ctx, s.Cluster, s.Store)
 		must(0, err)
 		rot := func(keys ...string) catalog.Catalog {
 			return rottenCatalog{s.Catalog, keys, must(s.Catalog.Read(s.ctx, catalog.Latest)).Revision}
@@ -48,7 +48,7 @@ func TestADamagedTopicIsPutBackOnlyAsItWas(t *testing.T) {
 		cfg := s.config()
 		cfg.Catalog = rot(topic.Key("orders").Start, topic.SentinelKey)
 		running := must(topic.Open(s.ctx, cfg.Catalog, must(cluster.Join(s.ctx, cfg.Catalog, s.Store)), slog.New(slog.DiscardHandler)))
-		if report := must(repair.Run(s.ctx, cfg)); len(report.Mended) != 2 || report.Violations > 0 {
+		if report := must(repair.Run(s.ctx, cfg)); len(report.Repaired) != 2 || report.Violations > 0 {
 			t.Fatal(report.Summary())
 		}
 		if must(0, running.Sync(s.ctx)); running.Current().Damage() != nil || running.Current().ByName("orders") == nil {
@@ -58,7 +58,7 @@ func TestADamagedTopicIsPutBackOnlyAsItWas(t *testing.T) {
 		// The backup's value is older now, and would take partitions away.
 		must(0, running.Grow(s.ctx, s.orders.ID, 2*partitions))
 		cfg.Catalog = rot(topic.Key("orders").Start)
-		if report, _ := repair.Run(s.ctx, cfg); len(report.Mended) > 0 || len(report.Unmended) != 1 {
+		if report, _ := repair.Run(s.ctx, cfg); len(report.Repaired) > 0 || len(report.Unrepaired) != 1 {
 			t.Error(report.Summary())
 		}
 	})
@@ -71,7 +71,7 @@ func TestDamagedQuotasArePutBack(t *testing.T) {
 		entity := quota.Entity{User: quota.Default}
 		change := quota.Change{Entity: entity, Set: map[quota.Kind]float64{quota.Produce: 1000}}
 		s.Must(must(quota.Open(s.ctx, s.Cluster, s.Logger)).Alter(s.ctx, []quota.Change{change}, false))
-		_, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
+		_, _, err := cataloglog.Save(s.ctx, s.Cluster, s.Store)
 		s.Must(err)
 
 		cfg := s.config()

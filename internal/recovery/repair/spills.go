@@ -11,8 +11,8 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// Spills writes some lanes' damaged spills again from their copies or the transcript, for a compactor that
-// cannot read them. It cannot wait for an operator, since the transcript soon forgets them.
+// Spills writes some lanes' damaged spills again from their copies or the catalog log, for a compactor that
+// cannot read them. It cannot wait for an operator, since the catalog log soon forgets them.
 // It gives nothing up, and leaves alone a spill that it cannot prove to have whole.
 func Spills(ctx context.Context, cfg Config, lanes []lane.ID) (*Report, error) {
 	r := newRun(cfg)
@@ -23,7 +23,7 @@ func Spills(ctx context.Context, cfg Config, lanes []lane.ID) (*Report, error) {
 	// One lane at a time, so that only one's past is in memory.
 	for _, id := range lanes {
 		look := func(ctx context.Context, a *attempt) error {
-			return (&laneLook{run: r, attempt: a, id: id}).lookAtSpills(ctx)
+			return (&laneAttempt{run: r, attempt: a, id: id}).lookAtSpills(ctx)
 		}
 		err = errors.Join(err, r.settle(ctx, subject{name: fmt.Sprint("lane ", id), look: look}))
 	}
@@ -31,7 +31,7 @@ func Spills(ctx context.Context, cfg Config, lanes []lane.ID) (*Report, error) {
 	return &r.report, err
 }
 
-func (l *laneLook) lookAtSpills(ctx context.Context) (err error) {
+func (l *laneAttempt) lookAtSpills(ctx context.Context) (err error) {
 	if l.topics, err = l.readTopics(ctx); err != nil || len(l.topics.Tenants(l.id)) == 0 {
 		return err
 	}
@@ -72,24 +72,24 @@ func (l *laneLook) lookAtSpills(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	l.mend = lane.NewMend(l.id, l.band)
+	l.fix = lane.NewRepair(l.id, l.band)
 	for _, spill := range lost {
 		if entries, copied := copies[spill]; copied {
-			l.mend.ReplaceSpill(spill, entries)
-			l.mended(spill.Object, "wrote a spill again, from its copy")
+			l.fix.ReplaceSpill(spill, entries)
+			l.repaired(spill.Object, "wrote a spill again, from its copy")
 			l.commit = l.install
-		} else if l.mend.Respill(spill, past, &folded, ends) {
-			l.mended(spill.Object, "wrote a spill again, from the transcript")
+		} else if l.fix.Respill(spill, past, &folded, ends) {
+			l.repaired(spill.Object, "wrote a spill again, from the catalog log")
 			l.commit = l.install
 		} else {
-			l.unmended("%s is damaged, and the transcript does not have all of its entries", spill.Object)
+			l.unrepaired("%s is damaged, and the catalog log does not have all of its entries", spill.Object)
 		}
 	}
 	return nil
 }
 
 // readProgress returns how far the lane's tables have come, by position and by offset.
-func (l *laneLook) readProgress(ctx context.Context) (folded lane.Folded, ends [lane.Slots]record.Offset, _ error) {
+func (l *laneAttempt) readProgress(ctx context.Context) (folded lane.Folded, ends [lane.Slots]record.Offset, _ error) {
 	folded, err := index.ReadFolded(ctx, l.catalog, l.topics, l.id)
 	if err != nil {
 		return folded, ends, err

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -44,7 +44,7 @@ func TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown(t *testing.T) {
 				}
 				return
 			}
-			if report.Violations > 0 || len(report.Mended) != 1 {
+			if report.Violations > 0 || len(report.Repaired) != 1 {
 				t.Fatal(report.Summary())
 			}
 			s.Must(s.sweep())
@@ -54,19 +54,19 @@ func TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown(t *testing.T) {
 }
 
 func (s *scene) backUp() {
-	_, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
+	_, _, err := cataloglog.Save(s.ctx, s.Cluster, s.Store)
 	s.Must(err)
 }
 
-// record runs a node that only keeps the transcript and the backups.
+// record runs a node that only keeps the catalog log and the backups.
 func (s *scene) record(d time.Duration) {
 	ctx, cancel := context.WithTimeout(s.ctx, d)
 	defer cancel()
-	cfg := backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Preferred: func() bool { return true }, Logger: s.Logger}
-	s.Must(backup.NewRecorder(cfg).Run(ctx))
+	cfg := cataloglog.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Preferred: func() bool { return true }, Logger: s.Logger}
+	s.Must(cataloglog.NewRecorder(cfg).Run(ctx))
 }
 
-// loseAForgottenSpill damages a spill that tables lack, after the transcript of its entries was deleted.
+// loseAForgottenSpill damages a spill that tables lack, after the catalog log of its entries was deleted.
 func (s *scene) loseAForgottenSpill() {
 	s.grow(1)
 	s.produce(3)
@@ -76,13 +76,13 @@ func (s *scene) loseAForgottenSpill() {
 	s.Pass(100)
 	s.record(10 * time.Minute)
 	if left := s.objects(".transcript"); len(left) > 0 {
-		s.t.Fatalf("the transcript is still there: %v", left)
+		s.t.Fatalf("the catalog log is still there: %v", left)
 	}
 	s.flip(spills[len(spills)-1].Object, -9)
 }
 
-func TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent(t *testing.T) {
-	for name, mend := range map[string]func(*scene) *repair.Report{
+func TestASpillThatIsLostAfterTheCatalogLogHasForgottenItLosesNoEvent(t *testing.T) {
+	for name, fix := range map[string]func(*scene) *repair.Report{
 		"a compactor": func(s *scene) *repair.Report { return must(repair.Spills(s.ctx, s.config(), []lane.ID{0})) },
 		"an operator": func(s *scene) *repair.Report { return s.repair(acceptLoss) },
 	} {
@@ -91,7 +91,7 @@ func TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent(t *testing
 				s := newScene(t)
 				s.loseAForgottenSpill()
 
-				if report := mend(s); report.Violations > 0 || len(report.Lost) > 0 {
+				if report := fix(s); report.Violations > 0 || len(report.Lost) > 0 {
 					t.Fatal(report.Summary())
 				}
 				s.fold()
@@ -100,7 +100,7 @@ func TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent(t *testing
 
 				s.Pass(100)
 				s.record(10 * time.Minute)
-				if left := s.Store.Objects(backup.SpillFolder); len(left) > 0 {
+				if left := s.Store.Objects(cataloglog.SpillFolder); len(left) > 0 {
 					t.Errorf("copies are left: %v", left)
 				}
 			})
@@ -108,7 +108,7 @@ func TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent(t *testing
 	}
 }
 
-func TestASpillThatIsNewerThanTheTranscriptIsWrittenAgainFromTheTrimmedEntries(t *testing.T) {
+func TestASpillThatIsNewerThanTheCatalogLogIsWrittenAgainFromTheTrimmedEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		s.grow(1)
@@ -116,7 +116,7 @@ func TestASpillThatIsNewerThanTheTranscriptIsWrittenAgainFromTheTrimmedEntries(t
 		s.Checkpoint(0)
 		s.produce(1)
 		s.flip(s.Checkpoint(0).Spills[0].Object, -9)
-		if report := must(repair.Spills(s.ctx, s.config(), []lane.ID{0})); report.Violations > 0 || len(report.Mended) != 1 {
+		if report := must(repair.Spills(s.ctx, s.config(), []lane.ID{0})); report.Violations > 0 || len(report.Repaired) != 1 {
 			t.Fatal(report.Summary())
 		}
 		s.Must(s.sweep())

@@ -34,16 +34,16 @@ func (s *Suspects[T]) Add(suspect T) {
 	}
 }
 
-// Serve hands them to mend until ctx ends. It pauses after each call, so that
+// Serve hands them to fix until ctx ends. It pauses after each call, so that
 // damage which stays is not looked at without end.
-func (s *Suspects[T]) Serve(ctx context.Context, pause time.Duration, mend func([]T)) {
+func (s *Suspects[T]) Serve(ctx context.Context, pause time.Duration, fix func([]T)) {
 	for {
 		select {
 		case <-s.added:
 		case <-ctx.Done():
 			return
 		}
-		mend(s.take())
+		fix(s.take())
 		if backoff.Sleep(ctx, pause) != nil {
 			return
 		}

@@ -41,7 +41,7 @@ type tail struct {
 }
 
 // readLanes reads what the catalog has of the topic's lanes.
-func (t *tableLook) readLanes(ctx context.Context) error {
+func (t *tableAttempt) readLanes(ctx context.Context) error {
 	t.tails = map[topic.Share]*tail{}
 	shares := map[lane.Band][]topic.Share{}
 	for _, share := range t.topic.Shares() {
@@ -63,7 +63,7 @@ func (t *tableLook) readLanes(ctx context.Context) error {
 	})
 }
 
-func (t *tableLook) readBand(ctx context.Context, band lane.Band) (read *lane.BandLog, err error) {
+func (t *tableAttempt) readBand(ctx context.Context, band lane.Band) (read *lane.BandLog, err error) {
 	for range maxLaneReads {
 		read, err = t.log.ReadBand(ctx, band)
 		if !inspect.Unreachable(err) || errors.Is(err, context.DeadlineExceeded) {
@@ -74,11 +74,11 @@ func (t *tableLook) readBand(ctx context.Context, band lane.Band) (read *lane.Ba
 }
 
 // completeTails completes the tails with the entries that have left the catalog.
-func (t *tableLook) completeTails(ctx context.Context) error {
+func (t *tableAttempt) completeTails(ctx context.Context) error {
 	return each(t.topic.Shares(), maxParallelReads, func(share topic.Share) error { return t.completeTail(ctx, share, t.tails[share]) })
 }
 
-func (t *tableLook) completeTail(ctx context.Context, share topic.Share, tail *tail) error {
+func (t *tableAttempt) completeTail(ctx context.Context, share topic.Share, tail *tail) error {
 	position := t.table.Root.Folded(share.Lane)
 	folded := lane.FoldedTo(share.Slots(), position)
 	known := map[lane.Position]*lane.Entry{}
@@ -124,7 +124,7 @@ func (t *tableLook) completeTail(ctx context.Context, share topic.Share, tail *t
 }
 
 // recallSpills is readSpills that reads only what no earlier attempt could.
-func (t *tableLook) recallSpills(ctx context.Context, spills []lane.Spill) (map[lane.Extent][]*lane.Entry, error) {
+func (t *tableAttempt) recallSpills(ctx context.Context, spills []lane.Spill) (map[lane.Extent][]*lane.Entry, error) {
 	m := t.memory
 	m.mu.Lock()
 	unread := slices.DeleteFunc(slices.Clone(spills), func(s lane.Spill) bool { return m.spills[s.Extent] != nil })
@@ -177,8 +177,8 @@ type step struct {
 
 // planTails folds each lane past its damaged blocks and lost spills, as far as
 // that loses nothing or the loss is accepted.
-func (t *tableLook) planTails(ctx context.Context) error {
-	m := index.Mending{Chains: map[index.Band]index.Mended{}, Folded: map[lane.ID]lane.Position{}}
+func (t *tableAttempt) planTails(ctx context.Context) error {
+	m := index.RepairPlan{Chains: map[index.Band]index.RepairedChain{}, Folded: map[lane.ID]lane.Position{}}
 	var change snapshot.Change
 	shares := t.topic.Shares()
 	if err := each(shares, maxParallelReads, func(share topic.Share) error { return t.checkBlocks(ctx, share) }); err != nil {
@@ -242,14 +242,14 @@ func (t *tableLook) planTails(ctx context.Context) error {
 }
 
 // unfolded returns the entries with offsets that the table lacks.
-func (t *tableLook) unfolded(share topic.Share) []*lane.Entry {
+func (t *tableAttempt) unfolded(share topic.Share) []*lane.Entry {
 	folded := lane.FoldedTo(share.Slots(), t.table.Root.Folded(share.Lane))
 	return slices.DeleteFunc(slices.Clone(t.tails[share].entries), func(e *lane.Entry) bool { return !folded.Lacks(e) })
 }
 
 // checkBlocks finds the damaged ones among a share's unfolded blocks. Those that are
 // written while the repair runs are left to the compactors.
-func (t *tableLook) checkBlocks(ctx context.Context, share topic.Share) error {
+func (t *tableAttempt) checkBlocks(ctx context.Context, share topic.Share) error {
 	return each(t.unfolded(share), maxParallelReads, func(e *lane.Entry) error {
 		key := e.Block.String()
 		if !t.memory.blocksRead && t.memory.damage(key) == nil {
@@ -268,7 +268,7 @@ func (t *tableLook) checkBlocks(ctx context.Context, share topic.Share) error {
 
 // cutSteps divides a lane from where the table ends to the last damage in it.
 // No step has entries of two hours, or mixes those of a damaged object with others.
-func (t *tableLook) cutSteps(ctx context.Context, share topic.Share) (steps []*step, _ error) {
+func (t *tableAttempt) cutSteps(ctx context.Context, share topic.Share) (steps []*step, _ error) {
 	tail, folded := t.tails[share], t.table.Root.Folded(share.Lane)
 	at := map[lane.Slot]record.Offset{}
 	for partition, slot := range share.Partitions() {
@@ -371,7 +371,7 @@ func (t *tail) spillOf(share topic.Share, position lane.Position) string {
 
 // rewriteSteps makes the files of a lane's damaged steps, and then of those sound ones
 // that come before one which can be taken.
-func (t *tableLook) rewriteSteps(ctx context.Context, steps []*step) error {
+func (t *tableAttempt) rewriteSteps(ctx context.Context, steps []*step) error {
 	rewrite := func(s *step) (err error) {
 		s.rewrite, err = t.rewriteOnce(ctx, order{want: s.want, plainBytes: int64(s.bytes)}, func(bool) ([]*source, error) {
 			donors, err := t.donorsFor(ctx, "")
@@ -396,7 +396,7 @@ func (t *tableLook) rewriteSteps(ctx context.Context, steps []*step) error {
 
 // takeSteps returns the files of a lane's steps as far as they can be taken, and the
 // position that they reach. It reports the losses of all of them.
-func (t *tableLook) takeSteps(steps []*step) (files []*index.Proposal, through lane.Position, _ error) {
+func (t *tableAttempt) takeSteps(steps []*step) (files []*index.Proposal, through lane.Position, _ error) {
 	blocked := t.stuck
 	for _, s := range steps {
 		switch {
@@ -408,7 +408,7 @@ func (t *tableLook) takeSteps(steps []*step) (files []*index.Proposal, through l
 		case s.damaged == "":
 			t.oldest = min(t.oldest, s.generation)
 		case blocked && len(s.lost) == 0:
-			t.unmended("%s is damaged; its events are safe, but wait for an earlier loss to be accepted", s.damaged)
+			t.unrepaired("%s is damaged; its events are safe, but wait for an earlier loss to be accepted", s.damaged)
 			continue
 		case blocked:
 			t.leave(s.rewrite, s.damaged)

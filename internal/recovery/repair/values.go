@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -24,8 +25,8 @@ var tableKeys = []catalog.Range{catalog.Prefix(index.RootPrefix), catalog.Prefix
 // sentinels has the families of which every node keeps a copy. Nodes read one again only when that key is rewritten.
 var sentinels = map[catalog.Range]string{topic.Keys: topic.SentinelKey, schema.Keys: schema.SentinelKey, access.Keys: access.SentinelKey}
 
-// mendValues replaces the values that fail their checks, in some of backup.OwnKeys.
-func (r *run) mendValues(ctx context.Context, families ...catalog.Range) error {
+// repairValues replaces the values that fail their checks, in some of cataloglog.OwnKeys.
+func (r *run) repairValues(ctx context.Context, families ...catalog.Range) error {
 	return each(families, maxParallelSubjects, func(family catalog.Range) error {
 		name, _, _ := strings.Cut(family.Start, "/")
 		return r.settle(ctx, subject{name: name, look: func(ctx context.Context, a *attempt) error { return r.lookAtValues(ctx, a, family) }})
@@ -33,7 +34,7 @@ func (r *run) mendValues(ctx context.Context, families ...catalog.Range) error {
 }
 
 func (r *run) lookAtValues(ctx context.Context, a *attempt, family catalog.Range) error {
-	damaged, err := backup.FindDamage(ctx, r.catalog, family)
+	damaged, err := cataloglog.FindDamage(ctx, r.catalog, family)
 	if err != nil {
 		return err
 	}
@@ -41,30 +42,30 @@ func (r *run) lookAtValues(ctx context.Context, a *attempt, family catalog.Range
 	if err != nil {
 		return err
 	}
-	var mends []cluster.Mend
+	var fixes []cluster.Repair
 	for _, d := range damaged {
-		mend, how, err := r.planValue(ctx, d.Item, originals[d.Key], sentinels[family])
+		fix, how, err := r.planValue(ctx, d.Item, originals[d.Key], sentinels[family])
 		switch {
 		case err != nil:
 			return inspect.UnreachableError{Err: err}
-		case mend == nil:
-			a.unmended("catalog key %s is damaged, and no backup has its value; see docs/operate/recovery.md", d.Key)
+		case fix == nil:
+			a.unrepaired("catalog key %s is damaged, and no backup has its value; see docs/operate/recovery.md", d.Key)
 		default:
-			a.mended(d.Key, "%s", how)
-			mends = append(mends, mend)
+			a.repaired(d.Key, "%s", how)
+			fixes = append(fixes, fix)
 		}
 	}
-	if len(mends) > 0 {
-		a.commit = func(ctx context.Context) error { return applyAll(ctx, mends) }
+	if len(fixes) > 0 {
+		a.commit = func(ctx context.Context) error { return applyAll(ctx, fixes) }
 	}
 	return nil
 }
 
 // applyAll passes over a value that has been rewritten meanwhile. The next look finds any that is still damaged.
-func applyAll(ctx context.Context, mends []cluster.Mend) error {
-	for _, mend := range mends {
-		mending, cancel := context.WithTimeout(ctx, maxSends*commitTimeout)
-		err := mend(mending)
+func applyAll(ctx context.Context, fixes []cluster.Repair) error {
+	for _, fix := range fixes {
+		fixing, cancel := context.WithTimeout(ctx, maxSends*commitTimeout)
+		err := fix(fixing)
 		cancel()
 		if err != nil && !errors.Is(err, catalog.ErrConflict) && !errors.Is(err, errUnsettled) {
 			return inspect.UnreachableError{Err: err}
@@ -73,8 +74,8 @@ func applyAll(ctx context.Context, mends []cluster.Mend) error {
 	return nil
 }
 
-func (r *run) originals(ctx context.Context, damaged ...backup.Damaged) (map[string][]byte, error) {
-	found, err := backup.Originals(ctx, r.cluster, envelopes{r.store}, damaged)
+func (r *run) originals(ctx context.Context, damaged ...cataloglog.Damaged) (map[string][]byte, error) {
+	found, err := cataloglog.Originals(ctx, r.cluster, envelopes{r.store}, damaged)
 	if err != nil {
 		return nil, inspect.UnreachableError{Err: err}
 	}
@@ -83,12 +84,12 @@ func (r *run) originals(ctx context.Context, damaged ...backup.Damaged) (map[str
 
 const putBack = "put back the value that the bucket has of the same write"
 
-// planValue returns no Mend if nothing can take the place of a damaged value.
-func (r *run) planValue(ctx context.Context, item catalog.Item, original []byte, sentinel string) (_ cluster.Mend, how string, _ error) {
-	replace := func(op catalog.Op) cluster.Mend {
+// planValue returns no Repair if nothing can take the place of a damaged value.
+func (r *run) planValue(ctx context.Context, item catalog.Item, original []byte, sentinel string) (_ cluster.Repair, how string, _ error) {
+	replace := func(op catalog.Op) cluster.Repair {
 		return func(ctx context.Context) error { return r.replaceValue(ctx, item, op, sentinel) }
 	}
-	derived, err := r.cluster.PlanMend(ctx, item.Key)
+	derived, err := r.cluster.PlanRepair(ctx, item.Key)
 	switch {
 	case err != nil, derived != nil:
 		return derived, "wrote it again from what the cluster knows", err
@@ -100,7 +101,7 @@ func (r *run) planValue(ctx context.Context, item catalog.Item, original []byte,
 		return replace(groupstore.BlankTombstone(item.Key)), "wrote another; nothing depends on its value", nil
 	case item.Key == groupstore.SettingsKey:
 		return replace(groupstore.BlankSettings()), "dropped the settings of groups, so all have commit.durability=bucket; set them again", nil
-	case backup.IsHint(item.Key):
+	case cataloglog.IsHint(item.Key):
 		return replace(catalog.Delete(catalog.Key(item.Key))), "dropped the hint; nodes write it again", nil
 	}
 	return nil, "", nil
@@ -113,7 +114,7 @@ func (r *run) replaceValue(ctx context.Context, item catalog.Item, op catalog.Op
 		if err != nil {
 			return err
 		}
-		// A damaged one keeps the revision by which its value is found, and its own mend tells the nodes.
+		// A damaged one keeps the revision by which its value is found, and its own fix tells the nodes.
 		txn.If = append(txn.If, catalog.Unchanged(sentinel, current.Revision))
 		if envelope.Verify(current.Value) == nil {
 			txn.Then = append(txn.Then, catalog.Put(sentinel, current.Value))
@@ -122,35 +123,35 @@ func (r *run) replaceValue(ctx context.Context, item catalog.Item, op catalog.Op
 	return r.send(ctx, cluster.NoObjects, txn)
 }
 
-// mendIdentity lets nodes, and this repair, into a catalog whose identity is damaged.
-func (r *run) mendIdentity(ctx context.Context) error {
-	mend, err := cluster.PlanIdentityMend(ctx, r.Catalog, func() (cluster.Claim, error) {
-		marked, err := cluster.ReadClaim(ctx, r.Store)
+// repairIdentity lets nodes, and this repair, into a catalog whose identity is damaged.
+func (r *run) repairIdentity(ctx context.Context) error {
+	fix, err := cluster.PlanIdentityRepair(ctx, r.Catalog, func() (cluster.NewestMark, error) {
+		marked, err := cluster.ReadNewestMark(ctx, r.Store)
 		if err != nil {
-			return cluster.Claim{}, err
+			return cluster.NewestMark{}, err
 		}
-		imaged, err := backup.ReadClaim(ctx, r.Store)
-		if imaged.Identity == marked.Identity {
-			marked.Revision = max(marked.Revision, imaged.Revision)
+		logged, err := cataloglog.ReadNewestMark(ctx, r.Store)
+		if logged.Identity == marked.Identity {
+			marked.Revision = max(marked.Revision, logged.Revision)
 		}
 		return marked, err
 	})
-	if mend == nil {
+	if fix == nil {
 		return err
 	}
-	done := &Report{Mended: []Mend{{In: "cluster", Object: cluster.IdentityKey, How: "wrote it again from the bucket's marks"}}}
+	done := &Report{Repaired: []Fix{{In: "cluster", Object: cluster.IdentityKey, How: "wrote it again from the bucket's marks"}}}
 	if r.DryRun {
 		r.record(done)
-		return fmt.Errorf("catalog key %s is damaged, and nothing else can be looked at until a repair has mended it", cluster.IdentityKey)
+		return fmt.Errorf("catalog key %s is damaged, and nothing else can be looked at until a repair has fixed it", cluster.IdentityKey)
 	}
-	if err := mend(ctx); err != nil {
+	if err := fix(ctx); err != nil {
 		return err
 	}
 	r.record(done)
 	return nil
 }
 
-// joinDespiteDamage is join that first mends the record of an upgrade, if that keeps everybody out.
+// joinDespiteDamage is join that first repairs the record of an upgrade, if that keeps everybody out.
 func (r *run) joinDespiteDamage(ctx context.Context) (err error) {
 	if err := r.join(ctx); r.DryRun || !errors.Is(err, envelope.ErrCorrupt) {
 		return err
@@ -164,7 +165,7 @@ func (r *run) joinDespiteDamage(ctx context.Context) (err error) {
 		return err
 	}
 	r.catalog = inspect.Catalog{Reader: r.cluster.Catalog()}
-	if err := r.mendValues(ctx, cluster.Keys); err != nil {
+	if err := r.repairValues(ctx, cluster.Keys); err != nil {
 		return err
 	}
 	return r.join(ctx)

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -52,7 +52,7 @@ func (f forgetful) List(ctx context.Context, prefix string) iter.Seq2[objstore.O
 }
 
 // wantWholeRestore restores through a store that newStore makes. Every event must be back,
-// whether the transcript has it or only its segment.
+// whether the catalog log has it or only its segment.
 func wantWholeRestore(t *testing.T, newStore func(*world) objstore.Store) {
 	if err := restoreThrough(t, newStore); err != nil {
 		t.Error(err)
@@ -90,11 +90,11 @@ func TestOneShortListingCostsARestoreNothing(t *testing.T) {
 	for which, reached := int64(1), true; reached && !t.Failed(); which++ {
 		var listings atomic.Int64
 		wantWholeRestore(t, func(w *world) objstore.Store {
-			images := w.newestImages()
+			logObjects := w.newestLogObjects()
 			return forgetful{Store: w.Store, denies: func(string) bool { return false }, unlists: func() func(string) bool {
 				short := listings.Add(1) == which
 				return func(name string) bool {
-					return short && name >= images[0] && !strings.HasPrefix(name, cluster.Folder)
+					return short && name >= logObjects[0] && !strings.HasPrefix(name, cluster.Folder)
 				}
 			}}
 		})
@@ -102,13 +102,13 @@ func TestOneShortListingCostsARestoreNothing(t *testing.T) {
 	}
 }
 
-// A build lists the images twice, and only the first listing decides which it restores from.
-func TestImagesThatAreDeniedForOneListingCostARestoreNothing(t *testing.T) {
+// A build lists the log objects twice, and only the first listing decides which it restores from.
+func TestLogObjectsThatAreDeniedForOneListingCostARestoreNothing(t *testing.T) {
 	for which, reached := int64(2), true; reached && !t.Failed(); which++ {
 		var listings atomic.Int64
 		wantWholeRestore(t, func(w *world) objstore.Store {
-			images := w.newestImages()
-			newest := func(name string) bool { return slices.Contains(images, name) }
+			logObjects := w.newestLogObjects()
+			newest := func(name string) bool { return slices.Contains(logObjects, name) }
 			denies := func(name string) bool { return listings.Load() == which && newest(name) }
 			return forgetful{Store: w.Store, denies: denies, unlists: func() func(string) bool {
 				since := listings.Add(1) - which
@@ -121,8 +121,8 @@ func TestImagesThatAreDeniedForOneListingCostARestoreNothing(t *testing.T) {
 
 func TestObjectsThatAreBrieflyMissingCostARestoreNothing(t *testing.T) {
 	for name, choose := range map[string]func(*world) (from, to string){
-		"the newest images": func(w *world) (string, string) { return w.newestImages()[0], backup.Folder + "~" },
-		"the segments":      func(*world) (string, string) { return segment.Folder, segment.Folder + "~" },
+		"the newest log objects": func(w *world) (string, string) { return w.newestLogObjects()[0], cataloglog.Folder + "~" },
+		"the segments":           func(*world) (string, string) { return segment.Folder, segment.Folder + "~" },
 	} {
 		for _, listed := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
@@ -157,7 +157,7 @@ func (g garbling) Get(ctx context.Context, name string, r objstore.Range) ([]byt
 	return data, err
 }
 
-func TestImagesThatAreBrieflyReadWrongCostARestoreNothing(t *testing.T) {
+func TestLogObjectsThatAreBrieflyReadWrongCostARestoreNothing(t *testing.T) {
 	wantWholeRestore(t, func(w *world) objstore.Store {
 		return garbling{w.Store, time.Now().Add(usualQuiet + cluster.LeaseWait + time.Second)}
 	})
@@ -185,8 +185,8 @@ func TestAStoreThatFailsOtherObjectsInEachBuildCostsARestoreNothing(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			wantWholeRestore(t, func(w *world) objstore.Store {
-				images := w.newestImages()
-				inTurn := [][]string{w.images()[imagesPerRecord:][:imagesPerRecord+1], images}
+				logObjects := w.newestLogObjects()
+				inTurn := [][]string{w.logObjects()[logObjectsPerRecord:][:logObjectsPerRecord+1], logObjects}
 				firstBuild := time.Now().Add(usualQuiet + cluster.LeaseWait)
 				return spoiling{Store: w.Store, how: how, spoils: func(name string) bool {
 					since := time.Since(firstBuild)
@@ -198,39 +198,39 @@ func TestAStoreThatFailsOtherObjectsInEachBuildCostsARestoreNothing(t *testing.T
 	}
 }
 
-// Nothing names the newest images, so the bucket looks like one that never got them.
-func TestImagesThatAreHiddenThroughoutARestoreCostItNothing(t *testing.T) {
+// Nothing names the newest log objects, so the bucket looks like one that never got them.
+func TestLogObjectsThatAreHiddenThroughoutARestoreCostItNothing(t *testing.T) {
 	knownbug.Shows(t, restoreThrough(t, func(w *world) objstore.Store {
-		images := w.newestImages()
-		hidden := func(name string) bool { return slices.Contains(images, name) }
+		logObjects := w.newestLogObjects()
+		hidden := func(name string) bool { return slices.Contains(logObjects, name) }
 		return forgetful{Store: w.Store, denies: hidden, unlists: func() func(string) bool { return hidden }}
 	}))
 }
 
-func TestImagesThatAreHiddenThroughoutARestoreCostItNoEvent(t *testing.T) {
+func TestLogObjectsThatAreHiddenThroughoutARestoreCostItNoEvent(t *testing.T) {
 	w := newWorld(t)
 	w.history()
 	before := w.consume()
-	w.withHidden(w.newestImages(), func() { w.restore() })
+	w.withHidden(w.newestLogObjects(), func() { w.restore() })
 	w.wantAllBack(before)
 }
 
-// imagesPerRecord counts one of keys, and two copies of one of entries.
-const imagesPerRecord = 3
+// logObjectsPerRecord counts one of keys, and two copies of one of entries.
+const logObjectsPerRecord = 3
 
-// newestImages returns those of the last two records, between which each value is repeated.
-func (w *world) newestImages() []string {
-	all := w.images()
-	return all[len(all)-2*imagesPerRecord:]
+// newestLogObjects returns those of the last two records, between which each value is repeated.
+func (w *world) newestLogObjects() []string {
+	all := w.logObjects()
+	return all[len(all)-2*logObjectsPerRecord:]
 }
 
 // The bucket then looks like that of a catalog which was lost a moment earlier.
-func TestOffsetsWhoseImagesAndSegmentsAreHiddenThroughoutARestoreAreNotGivenOutAgain(t *testing.T) {
+func TestOffsetsWhoseLogObjectsAndSegmentsAreHiddenThroughoutARestoreAreNotGivenOutAgain(t *testing.T) {
 	w := newWorld(t)
-	earlier := w.images()
+	earlier := w.logObjects()
 	last := w.Produce(w.a)
 	w.record()
-	later := slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })
+	later := slices.DeleteFunc(w.logObjects(), func(name string) bool { return slices.Contains(earlier, name) })
 	hidden := func(name string) bool { return name == last || slices.Contains(later, name) }
 	before := w.consume()
 

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -28,18 +28,18 @@ func toRead(permission access.Permission, user, name string) access.ACL {
 	}
 }
 
-// spoilInImages damages a key's newest value in every image that has it.
-func (w *world) spoilInImages(key string) {
+// spoilInLogObjects damages a key's newest value in every log object that has it.
+func (w *world) spoilInLogObjects(key string) {
 	newest := must(catalog.Get(w.ctx, w.Catalog, key)).Revision
-	for _, object := range w.images() {
+	for _, object := range w.logObjects() {
 		w.replace(object, func(data []byte) []byte {
-			im := must(backup.Decode(data))
-			for _, item := range slices.Concat(im.Items, im.Log) {
+			obj := must(cataloglog.Decode(data))
+			for _, item := range slices.Concat(obj.Items, obj.Log) {
 				if item.Key == key && item.Revision == newest {
 					flip(item.Value)
 				}
 			}
-			return im.Encode()
+			return obj.Encode()
 		})
 	}
 }
@@ -74,7 +74,7 @@ func TestARestorePastADamagedValueGivesBackNoRightThatWasWithdrawn(t *testing.T)
 			}
 			w.Must(w.users().AlterUser(w.ctx, "deleted", nil, mechanisms))
 			w.record()
-			w.spoilInImages(damaged)
+			w.spoilInLogObjects(damaged)
 
 			account := w.restoreDespiteDamage()
 			for _, user := range all {

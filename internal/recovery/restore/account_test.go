@@ -14,7 +14,7 @@ func TestTheAccountOfAnEarlierReleaseSaysThatAnyLastCommitMayBeLost(t *testing.T
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t)
 			w.record()
-			makeImagesOfLevel(w.ctx, w.Store, from)
+			makeLogObjectsOfLevel(w.ctx, w.Store, from)
 			account := must(Run(w.ctx, w.config(catalog.NewMemory())))
 			if strings.Contains(account, "ANY CLIENT'S LAST COMMITS") != want || strings.Contains(account, "no confirmed commit") == want {
 				t.Errorf("from level %d:\n%s", from, account)
@@ -28,7 +28,7 @@ func TestTheAccountNamesTheCommitsThatItsReleaseConfirmedEarly(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t)
 			w.record()
-			makeImagesOfLevel(w.ctx, w.Store, from)
+			makeLogObjectsOfLevel(w.ctx, w.Store, from)
 			if account := must(Run(w.ctx, w.config(catalog.NewMemory()))); !strings.Contains(account, want) {
 				t.Errorf("the account from level %d says nothing of %s:\n%s", from, want, account)
 			}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/expire"
@@ -24,7 +24,7 @@ func (w *world) sweepAll() {
 	}
 }
 
-// The first restore's own files are in the bucket, and pass for ones that no image knows of.
+// The first restore's own files are in the bucket, and pass for ones that no log object knows of.
 func TestASecondRestoreFromAFileBringsBackAsMuchAsTheFirst(t *testing.T) {
 	for _, accepted := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -35,10 +35,10 @@ func TestASecondRestoreFromAFileBringsBackAsMuchAsTheFirst(t *testing.T) {
 			w.fold(late)
 			before := w.consume()
 
-			w.Must(w.Store.Delete(w.ctx, w.images()...))
+			w.Must(w.Store.Delete(w.ctx, w.logObjects()...))
 			cat := catalog.NewMemory()
 			cfg := w.config(cat)
-			cfg.Backups = []*backup.Image{file}
+			cfg.Backups = []*cataloglog.LogObject{file}
 			account := must(Run(w.ctx, cfg))
 			later := before
 			if accepted {
@@ -57,7 +57,7 @@ func TestASecondRestoreFromAFileBringsBackAsMuchAsTheFirst(t *testing.T) {
 	}
 }
 
-// A cluster that goes quiet renews its backups, and deletes every image that had the topic. The horizon has yet to pass its files.
+// A cluster that goes quiet renews its backups, and deletes every log object that had the topic. The horizon has yet to pass its files.
 func TestATopicThatWasDeletedBeforeAQuietSpellIsNotMadeAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
@@ -69,7 +69,7 @@ func TestATopicThatWasDeletedBeforeAQuietSpellIsNotMadeAgain(t *testing.T) {
 		must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(index.RootKey(brief.ID)))}})) // as the sweep does
 		w.record()
 
-		earlier := w.images()
+		earlier := w.logObjects()
 		for range 30 {
 			must(w.Cluster.Advance(w.ctx, must(w.Cluster.Fence(w.ctx)), 0))
 		}
@@ -98,7 +98,7 @@ func TestAFileThatStraddlesABackupsEndComesBackWhole(t *testing.T) {
 		unfolded := w.Table(w.a).Root
 		named := w.Propose(w.a)
 		w.Commit(w.a)
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		must(w.Catalog.Commit(w.ctx, w.Table(w.a).Root.Swap(w.a.ID, unfolded, nil)))
 		w.produceLater(2)
 		w.foldA(w.Propose)
@@ -135,7 +135,7 @@ func TestAdvancingATableBringsBackNoRecordThatWasDeletedBeforeTheBackup(t *testi
 func TestARestoreFromAFileGivesOutNoOffsetOfEventsThatHaveComeAndGoneSince(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		w.produceLater(3)
 		w.fold(w.a)
 		// As when retention has emptied a quiet topic.

@@ -19,22 +19,22 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// recordWithout writes an image while the values of some keys are damaged. They are sound afterwards.
+// recordWithout writes a log object while the values of some keys are damaged. They are sound afterwards.
 func (w *world) recordWithout(keys ...string) {
-	var spoil, mend []catalog.Op
+	var spoil, undo []catalog.Op
 	for _, key := range keys {
 		spoil = append(spoil, catalog.Put(key, []byte("?")))
 		if item := must(catalog.Get(w.ctx, w.Catalog, key)); item.Revision != 0 {
-			mend = append(mend, catalog.Put(key, item.Value))
+			undo = append(undo, catalog.Put(key, item.Value))
 		} else {
-			mend = append(mend, catalog.Delete(catalog.Key(key)))
+			undo = append(undo, catalog.Delete(catalog.Key(key)))
 		}
 	}
 	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: spoil}))
 	if err := w.recorder.Record(w.ctx); !errors.Is(err, envelope.ErrCorrupt) {
 		w.t.Fatal(err)
 	}
-	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: mend}))
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: undo}))
 }
 
 const strayDamage = "access/user/spoilt"
@@ -168,8 +168,8 @@ func TestSchemasThatAreRegisteredBesideADamagedValueComeBackUnlessTheyNeedIt(t *
 	}
 }
 
-// After a pause of the transcript, only the newest tables and checkpoints tell of some entries.
-func TestEntriesThatWereTrimmedBeforeAnyImageHadThemOutliveADamagedValue(t *testing.T) {
+// After a pause of the catalog log, only the newest tables and checkpoints tell of some entries.
+func TestEntriesThatWereTrimmedBeforeAnyLogObjectHadThemOutliveADamagedValue(t *testing.T) {
 	for _, damaged := range []string{strayDamage, topic.Key("b").Start} {
 		w := newWorld(t)
 		for range 3 {
@@ -218,7 +218,7 @@ var changesOfA = map[string]func(*world) string{
 	"root": func(w *world) string { return index.RootKey(w.a.ID) },
 }
 
-// loseChangeAfterAPause restores without a value that was written while the transcript stood still.
+// loseChangeAfterAPause restores without a value that was written while the catalog log stood still.
 // It returns an error if that costs events.
 func loseChangeAfterAPause(w *world, change func(*world) string) error {
 	key := change(w)
@@ -241,7 +241,7 @@ func loseChangeAfterAPause(w *world, change func(*world) string) error {
 	return nil
 }
 
-func TestATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) {
+func TestATableThatGoesBackGetsTheEntriesThatNoLogObjectHas(t *testing.T) {
 	for name, change := range changesOfA {
 		if err := loseChangeAfterAPause(newWorld(t), change); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -250,7 +250,7 @@ func TestATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) {
 }
 
 func TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog(t *testing.T) {
-	for _, mended := range []bool{false, true} {
+	for _, repaired := range []bool{false, true} {
 		w := newWorld(t)
 		w.commitOffset("g", 1)
 		w.record()
@@ -262,7 +262,7 @@ func TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog(t *testin
 		})]
 		must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(head.Key, []byte("?"))}}))
 		w.record()
-		if mended {
+		if repaired {
 			must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(head.Key, head.Value)}}))
 			w.record()
 		}
@@ -270,8 +270,8 @@ func TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog(t *testin
 		confirmed := w.recorder.Holds(view.Revision, groupstore.KeysOf("g")) // what a coordinator waits for
 
 		w.restoreDespiteDamage()
-		if at := w.offsetOf("g"); confirmed != mended || confirmed && at != 0 {
-			t.Errorf("mended: %v, confirmed: %v, and the group is at %d", mended, confirmed, at)
+		if at := w.offsetOf("g"); confirmed != repaired || confirmed && at != 0 {
+			t.Errorf("repaired: %v, confirmed: %v, and the group is at %d", repaired, confirmed, at)
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -18,16 +18,16 @@ import (
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 )
 
-func TestConsumersAndARestoreTakeALostSegmentFromItsTwin(t *testing.T) {
+func TestConsumersAndARestoreTakeALostSegmentFromItsCopy(t *testing.T) {
 	w := newWorld(t)
 	named := w.Produce(w.a, w.b)
-	w.Twin(named)
+	w.Duplicate(named)
 	w.Produce(w.a)
 	w.record()
 	before := w.consume()
 	w.Must(w.Store.Delete(w.ctx, named))
 	if !reflect.DeepEqual(before, w.consume()) {
-		t.Error("a consumer does not get the same events from the twin")
+		t.Error("a consumer does not get the same events from the copy")
 	}
 
 	w.restore()
@@ -45,7 +45,7 @@ func TestNoOneObjectThatIsLostWithTheCatalogTakesAnEventWithIt(t *testing.T) {
 				w.record, func() { w.fold(w.a, w.b) }, func() { w.Checkpoint(0) },
 				func() { w.fold(w.a) }, func() { w.Checkpoint(0) }, w.record, func() { w.fold(w.a) }, func() {},
 			} {
-				w.Twin(w.Produce(w.a, w.b))
+				w.Duplicate(w.Produce(w.a, w.b))
 				then()
 			}
 			before := w.consume()
@@ -61,7 +61,7 @@ func TestNoOneObjectThatIsLostWithTheCatalogTakesAnEventWithIt(t *testing.T) {
 	}
 }
 
-// A backup is stored before the image of its entries, and has none of the producers from before its checkpoint.
+// A backup is stored before the log object of its entries, and has none of the producers from before its checkpoint.
 func TestARetryGetsItsOffsetThoughOnlyABackupHasItsEntryAndEveryCheckpointIsLost(t *testing.T) {
 	for _, trailsToo := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -71,14 +71,14 @@ func TestARetryGetsItsOffsetThoughOnlyABackupHasItsEntryAndEveryCheckpointIsLost
 			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
 			for sequence := range int32(batches) {
 				if sequence == batches/2 {
-					b.store.SetHook(refuseImagesOfEntries)
+					b.store.SetHook(refuseLogObjectsOfEntries)
 				}
 				_, answer := b.produce(orders, 0, 7, sequence)
 				must(0, answer.Err)
 				time.Sleep(time.Second)
 			}
 			b.stop()
-			_, _, err := backup.Save(t.Context(), must(cluster.Join(t.Context(), cat, store)), store)
+			_, _, err := cataloglog.Save(t.Context(), must(cluster.Join(t.Context(), cat, store)), store)
 			must(0, err)
 			for _, object := range store.Objects(lane.Folder) {
 				if trailsToo || !strings.HasSuffix(object.Name, ".trimmed") {
@@ -96,8 +96,8 @@ func TestARetryGetsItsOffsetThoughOnlyABackupHasItsEntryAndEveryCheckpointIsLost
 	}
 }
 
-func refuseImagesOfEntries(_ context.Context, call objstore.Call, do func() error) error {
-	if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, backup.Folder) && strings.Contains(call.Name, ".entries") {
+func refuseLogObjectsOfEntries(_ context.Context, call objstore.Call, do func() error) error {
+	if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cataloglog.Folder) && strings.Contains(call.Name, ".entries") {
 		return objstore.ErrInjected
 	}
 	return do()

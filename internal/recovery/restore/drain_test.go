@@ -29,9 +29,9 @@ func (w *world) checkDrained(want ...string) error {
 
 func TestDrainsOutliveTheCatalog(t *testing.T) {
 	for name, store := range map[string]func(*world){
-		"in the transcript": (*world).record,
-		"in a backup":       (*world).backUp,
-		"many images later": func(w *world) {
+		"in the catalog log": (*world).record,
+		"in a backup":        (*world).backUp,
+		"many log objects later": func(w *world) {
 			for range 4 {
 				w.Produce(w.a)
 				w.record()
@@ -48,9 +48,9 @@ func TestDrainsOutliveTheCatalog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			w.setDrained(nodestats.Broker, "mended", true)
+			w.setDrained(nodestats.Broker, "repaired", true)
 			w.record()
-			w.setDrained(nodestats.Broker, "mended", false)
+			w.setDrained(nodestats.Broker, "repaired", false)
 			w.setDrained(nodestats.Broker, "broker-1", true)
 			w.setDrained(nodestats.Compactor, "compactor-1", true)
 			store(w)

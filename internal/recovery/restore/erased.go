@@ -1,7 +1,7 @@
 package restore
 
 // An erasure's order is in the bucket for as long as any object has its events. So a restore
-// obeys the erasures that its images have never heard of, before anything is served.
+// obeys the erasures that its log objects have never heard of, before anything is served.
 
 import (
 	"context"
@@ -25,7 +25,7 @@ func (b *builder) readOrders(ctx context.Context) error {
 // mayReviveErased reports whether t's root and entries may lead to events that have been erased since.
 // Advancing the table leaves those out.
 func (b *builder) mayReviveErased(t *table) bool {
-	return b.mayLackImages() && len(b.orders[t.ID]) > 0
+	return b.mayLackLogObjects() && len(b.orders[t.ID]) > 0
 }
 
 // orderedEnds raises where t's files end to where its orders do. No file may be left with

@@ -34,7 +34,7 @@ func fenceWriters(ctx context.Context, cfg Config, store *rememberingStore, hori
 	return nil
 }
 
-// fenceKeys is fenceWriters for the notes of commits and the images of keys, in all epochs before the restore's own.
+// fenceKeys is fenceWriters for the offset records and the log objects of keys, in all epochs before the restore's own.
 func fenceKeys(ctx context.Context, cfg Config, store *rememberingStore, own uint16) error {
 	found, err := cluster.FenceKeys(ctx, cfg.Store, own)
 	if err != nil {
@@ -43,6 +43,6 @@ func fenceKeys(ctx context.Context, cfg Config, store *rememberingStore, own uin
 	if len(found.Unreadable) > 0 {
 		cfg.Logger.Warn("some old nodes' commits and changes are fenced only by their leases, since their links are damaged", "error", fmt.Sprintf("%.1000v", errors.Join(found.Unreadable...)))
 	}
-	store.remember(append(found.Segments, found.Images...))
+	store.remember(append(found.Segments, found.LogObjects...))
 	return nil
 }

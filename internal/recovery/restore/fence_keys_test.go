@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -42,17 +42,17 @@ func (w *world) frozenAtPut(folder string) (_ objstore.Store, adopt func()) {
 	return store, func() { w.adopt(restored, account) }
 }
 
-// confirmOffset commits for group "g", and reports whether its note counts as stored.
+// confirmOffset commits for group "g", and reports whether its offset record counts as stored.
 func (w *world) confirmOffset(store objstore.Store, at int64) bool {
 	era := must(w.Cluster.Era(w.ctx))
 	w.commitOffset("g", at)
 	group := must(groupstore.Read(w.ctx, w.Catalog, "g"))
 	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
 	defer cancel()
-	notes := groupstore.NewNoteWriter(w.Cluster, store)
-	go notes.Run(ctx)
+	records := groupstore.NewRecordWriter(w.Cluster, store)
+	go records.Run(ctx)
 	select {
-	case <-notes.Add(group.Note(era, map[groupstore.Partition]bool{{Topic: w.a.ID}: true})):
+	case <-records.Add(group.OffsetRecord(era, map[groupstore.Partition]bool{{Topic: w.a.ID}: true})):
 		return true
 	case <-ctx.Done():
 		return false
@@ -67,7 +67,7 @@ func TestAFrozenNodeConfirmsNoCommitThatARestoreHasMissed(t *testing.T) {
 		}
 		w.record()
 
-		store, adopt := w.frozenAtPut(groupstore.NoteFolder)
+		store, adopt := w.frozenAtPut(groupstore.OffsetRecordFolder)
 		confirmed := w.confirmOffset(store, 0)
 		adopt()
 		if at := w.offsetOf("g"); confirmed && at != 0 {
@@ -79,8 +79,8 @@ func TestAFrozenNodeConfirmsNoCommitThatARestoreHasMissed(t *testing.T) {
 func TestAFrozenNodeConfirmsNoChangeThatARestoreHasMissed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		store, adopt := w.frozenAtPut(backup.Folder)
-		recorder := backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: store, Cluster: w.Cluster, Logger: quiet})
+		store, adopt := w.frozenAtPut(cataloglog.Folder)
+		recorder := cataloglog.NewRecorder(cataloglog.Config{Catalog: w.Catalog, Store: store, Cluster: w.Cluster, Logger: quiet})
 		w.Create("late", 1)
 		err := recorder.Record(w.ctx)
 		adopt()
@@ -90,7 +90,7 @@ func TestAFrozenNodeConfirmsNoChangeThatARestoreHasMissed(t *testing.T) {
 		if !errors.Is(err, cluster.ErrMismatch) {
 			t.Errorf("the node does not stop, but gets %v", err)
 		}
-		// The fences among the images are no damage.
+		// The fences among the log objects are no damage.
 		w.restore()
 	})
 }
@@ -122,7 +122,7 @@ func TestARestoreFindsTheNotesThatNoListingShows(t *testing.T) {
 
 		restored := catalog.NewMemory()
 		cfg := w.config(restored)
-		cfg.Store = withoutFolder{w.Store, groupstore.NoteFolder}
+		cfg.Store = withoutFolder{w.Store, groupstore.OffsetRecordFolder}
 		w.adopt(restored, must(Run(w.ctx, cfg)))
 		if at := w.offsetOf("g"); at != 0 {
 			t.Errorf("the group is at %d", at)

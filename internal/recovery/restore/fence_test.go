@@ -68,7 +68,7 @@ func TestARestoreFindsTheSegmentsThatNoListingShows(t *testing.T) {
 		for sequence := range int32(10) {
 			value, answer := b.produce(orders, 0, 7, sequence)
 			acked[place{"orders", 0, must(answer.Offset, answer.Err)}] = value
-			b.holdTranscript()
+			b.holdCatalogLog()
 		}
 		b.stop()
 
@@ -94,7 +94,7 @@ func TestNoRestoreBeginsOnAStoreWithoutConditionalWrites(t *testing.T) {
 		b.stop()
 
 		_, err := Run(t.Context(), Config{Catalog: catalog.NewMemory(), Store: unconditional{store}, Logger: quiet})
-		if epoch := must(cluster.ReadClaim(t.Context(), store)).Epoch; !errors.Is(err, objstore.ErrUnconditional) || epoch != 0 {
+		if epoch := must(cluster.ReadNewestMark(t.Context(), store)).Epoch; !errors.Is(err, objstore.ErrUnconditional) || epoch != 0 {
 			t.Errorf("the bucket is at epoch %d after %v", epoch, err)
 		}
 	})

@@ -12,8 +12,8 @@ import (
 
 	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -26,9 +26,9 @@ import (
 
 // fileThatTheSweepOvertakes takes a backup with events that are not folded yet. Then it
 // folds them and later ones, and sweeps their segments. It returns what the backup covers.
-func (w *world) fileThatTheSweepOvertakes() (file *backup.Image, covered stream) {
+func (w *world) fileThatTheSweepOvertakes() (file *cataloglog.LogObject, covered stream) {
 	w.Produce(w.a)
-	file, covered = must(backup.Take(w.ctx, w.Catalog)), w.consume()
+	file, covered = must(cataloglog.Take(w.ctx, w.Catalog)), w.consume()
 	w.Produce(w.a)
 	w.fold(w.a)
 	w.Pass(2)
@@ -36,12 +36,12 @@ func (w *world) fileThatTheSweepOvertakes() (file *backup.Image, covered stream)
 	return file, covered
 }
 
-// restoreFromFile loses the catalog and all Images, and returns the account.
-func (w *world) restoreFromFile(file *backup.Image) string {
-	w.Must(w.Store.Delete(w.ctx, w.images()...))
+// restoreFromFile loses the catalog and all log objects, and returns the account.
+func (w *world) restoreFromFile(file *cataloglog.LogObject) string {
+	w.Must(w.Store.Delete(w.ctx, w.logObjects()...))
 	cat := catalog.NewMemory()
 	cfg := w.config(cat)
-	cfg.Backups = []*backup.Image{file}
+	cfg.Backups = []*cataloglog.LogObject{file}
 	account := must(Run(w.ctx, cfg))
 	w.Must(Accept(w.ctx, cat, w.Store, token(account)))
 	w.MoveTo(cat)
@@ -123,7 +123,7 @@ func TestATableIsAdvancedThoughItsOldFilesAndIndexAreGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.fillAPage()
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		old := w.Store.Objects(snapshot.Folder(w.a.ID))
 		w.fillAPage()
 		before := w.consume()
@@ -142,7 +142,7 @@ func TestATableIsAdvancedThoughItsOldFilesAndIndexAreGone(t *testing.T) {
 func TestOnlyWhatNeitherAFileNorASegmentHasBecomesAHole(t *testing.T) {
 	w := newWorld(t)
 	withSegment := w.Produce(w.a)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	var files []string
 	for range 3 {
 		files = append(files, w.Propose(w.a)...)
@@ -165,7 +165,7 @@ func TestOnlyWhatNeitherAFileNorASegmentHasBecomesAHole(t *testing.T) {
 
 func TestFilesWithColumnsThatCameAfterTheBackupAreAdvancedTo(t *testing.T) {
 	w := newWorld(t)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	changesOfA["columns"](w)
 	w.Value = `{"tip":3}`
 	w.fileThatTheSweepOvertakes()
@@ -184,7 +184,7 @@ func TestPartitionsThatAreNewerThanTheFileComeBackAndGiveOutNoOffsetTwice(t *tes
 			w := newWorld(t)
 			w.growA()
 			w.Create("between", between)
-			file := must(backup.Take(w.ctx, w.Catalog))
+			file := must(cataloglog.Take(w.ctx, w.Catalog))
 			w.Must(w.Topics.Grow(w.ctx, w.a.ID, 5))
 			w.a = w.Topics.Current().ByID(w.a.ID)
 			w.produceLater(3)
@@ -206,7 +206,7 @@ func TestPartitionsThatAreNewerThanTheFileComeBackAndGiveOutNoOffsetTwice(t *tes
 // The topic had grown, so its bands did not begin at multiples of a lane's slots.
 func TestAFileWhosePartitionsEndUpInTwoBandsIsWrittenAgain(t *testing.T) {
 	w := newWorld(t)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	late := w.Create("late", 5)
 	w.Must(w.Topics.Grow(w.ctx, late.ID, 5+20*lane.Slots))
 	late = w.Topics.Current().ByID(late.ID)
@@ -267,7 +267,7 @@ func TestTableFilesComeBackThoughSegmentsHaveMoreEvents(t *testing.T) {
 
 func TestAfterARestoreFromAFileTableFilesAreKeptUntilTheyAreReleased(t *testing.T) {
 	w := newWorld(t)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	late := w.Create("late", 1)
 	w.Produce(late)
 	w.fold(late)
@@ -313,7 +313,7 @@ func TestAfterARestoreFromAFileTableFilesAreKeptUntilTheyAreReleased(t *testing.
 func TestATopicThatIsNewerThanTheFileIsMadeAgainFromItsTableFiles(t *testing.T) {
 	for _, partitions := range []int32{1, 20 * lane.Slots} {
 		w := newWorld(t)
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		late := w.Create("late", partitions)
 		w.Produce(late)
 		w.fold(late)
@@ -341,21 +341,21 @@ func TestATopicThatWasJustDeletedIsNotMadeAgain(t *testing.T) {
 	}
 }
 
-func TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept(t *testing.T) {
+func TestTableFilesOfATopicThatOnlyLostLogObjectsHaveAreKept(t *testing.T) {
 	w := newWorld(t)
-	w.Must(w.loseImagesOfATopic(100))
+	w.Must(w.loseLogObjectsOfATopic(100))
 }
 
-func TestTableFilesOfATopicThatOnlyLostImagesHaveAreKeptThoughThoseWereFew(t *testing.T) {
+func TestTableFilesOfATopicThatOnlyLostLogObjectsHaveAreKeptThoughThoseWereFew(t *testing.T) {
 	w := newWorld(t)
-	w.Must(w.loseImagesOfATopic(0))
+	w.Must(w.loseLogObjectsOfATopic(0))
 }
 
-// loseImagesOfATopic makes a topic some generations after the last image that a
+// loseLogObjectsOfATopic makes a topic some generations after the last log object that a
 // restore will find. It returns an error if the sweep then deletes its table files.
-func (w *world) loseImagesOfATopic(generations int) error {
+func (w *world) loseLogObjectsOfATopic(generations int) error {
 	w.backUp()
-	earlier := w.images()
+	earlier := w.logObjects()
 	w.Pass(generations)
 	late := w.Create("late", 1)
 	w.Produce(late)
@@ -367,7 +367,7 @@ func (w *world) loseImagesOfATopic(generations int) error {
 	if files == 0 {
 		w.t.Fatal("the new topic has no file")
 	}
-	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })...))
+	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.logObjects(), func(name string) bool { return slices.Contains(earlier, name) })...))
 
 	cat := catalog.NewMemory()
 	w.adopt(cat, must(Run(w.ctx, w.config(cat))))

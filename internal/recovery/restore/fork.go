@@ -17,7 +17,7 @@ import (
 
 // readForks reads those of the catalog that is brought back, and of the epochs after it.
 func (b *builder) readForks(ctx context.Context) error {
-	forks, guessed, err := b.Root.Forks(ctx, b.store)
+	forks, guessed, err := backup.ForksIn(ctx, b.store, b.Root)
 	if err != nil {
 		return err
 	}
@@ -26,7 +26,7 @@ func (b *builder) readForks(ctx context.Context) error {
 		b.report(errors.New("where earlier restores left the history is lost, so a repair may take rows of table files that they gave up"))
 	}
 
-	// If a later epoch was accepted and has lost its images, its files may have other events at offsets that this restore has again.
+	// If a later epoch was accepted and has lost its log objects, its files may have other events at offsets that this restore has again.
 	for _, object := range slices.Sorted(maps.Keys(b.objects)) {
 		if !backup.IsLaterForksObject(object, b.Root.Cluster) {
 			continue
@@ -84,7 +84,7 @@ const maxEarlierEntries = 1 << 20
 
 // noteSegment keeps an entry whose segment is still there, for a table that turns out to need its events again. The caller holds mu.
 func (b *builder) noteSegment(l *laneTail, e *lane.Entry) {
-	// A slot that no image knows of will be given to another topic.
+	// A slot that no log object knows of will be given to another topic.
 	if e.Filled()&^l.known != 0 || !b.exists(e.Block.Segment) || l.noted[e.Position] || b.earlierEntries == maxEarlierEntries {
 		return
 	}

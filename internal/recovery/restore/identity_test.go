@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -115,9 +116,9 @@ func TestABackupThatIsGivenIsUsedThoughARestoreWaits(t *testing.T) {
 	w, cat := newWorld(t), catalog.NewMemory()
 	w.Create("only-in-the-file", 1)
 	cfg := w.config(cat)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	must(Run(w.ctx, cfg))
-	cfg.Backups = []*backup.Image{file}
+	cfg.Backups = []*cataloglog.LogObject{file}
 	if account := must(Run(w.ctx, cfg)); !strings.Contains(account, "only-in-the-file") {
 		t.Error(account)
 	}
@@ -158,7 +159,7 @@ func TestNothingIsAcknowledgedThatARestoreHasMissed(t *testing.T) {
 	}
 }
 
-// No compactor runs, and the copy is put back as soon as the event is acknowledged.
+// No compactor runs, and the catalog is rolled back to the copy as soon as the event is acknowledged.
 func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
 	for _, nodeComesFirst := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -166,7 +167,7 @@ func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
 			b := startBroker(t, cat, store, 1)
 			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
 			time.Sleep(10 * time.Second)
-			// A mark falls due just now. If it landed, the old catalog would be refused without any look at the images.
+			// A mark falls due just now. If it landed, the old catalog would be refused without any look at the log objects.
 			b.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
 				if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cluster.Folder) {
 					return objstore.ErrInjected
@@ -176,11 +177,11 @@ func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
 			old := catalogtest.Copy(t, cat)
 			value, answer := b.produce(orders, 0, 7, 0)
 			b.catalog.CutOff(true)
-			b.holdTranscript()
+			b.holdCatalogLog()
 
 			if nodeComesFirst {
 				member := must(cluster.Join(t.Context(), old, store))
-				if _, err := backup.Open(t.Context(), backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}); !errors.Is(err, cluster.ErrMismatch) {
+				if _, err := backup.Open(t.Context(), cataloglog.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}, backup.Witness{}); !errors.Is(err, cluster.ErrMismatch) {
 					t.Fatalf("the old catalog passes: %v", err)
 				}
 			}
@@ -194,8 +195,8 @@ func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
 }
 
 // The batches are stored, but the catalog is lost before their producer hears of it.
-// A node that was away can write to a catalog that was put back, until it stamps.
-func TestALateWriteDoesNotMakeACatalogThatWasPutBackTheNewestImage(t *testing.T) {
+// A node that was away can write to a catalog that was rolled back, until it stamps.
+func TestALateWriteDoesNotMakeACatalogThatWasRolledBackTheNewestLogObject(t *testing.T) {
 	w := newWorld(t)
 	cat := catalogtest.Copy(t, w.Catalog)
 	late := w.Create("late", 1)
@@ -230,9 +231,9 @@ func TestARetryAfterARestoreGetsItsOriginalOffset(t *testing.T) {
 				time.Sleep(idle)
 				b.stop()
 				if idle > 0 {
-					for _, image := range store.Objects(backup.Folder) {
-						if !strings.HasSuffix(image.Name, ".backup") {
-							must(0, store.Delete(t.Context(), image.Name))
+					for _, logObject := range store.Objects(cataloglog.Folder) {
+						if !strings.HasSuffix(logObject.Name, ".backup") {
+							must(0, store.Delete(t.Context(), logObject.Name))
 						}
 					}
 				}
@@ -306,30 +307,30 @@ func TestACopyOfTheBucketFromBeforeTheLastAcknowledgementIsRefused(t *testing.T)
 	w.record()
 	open := func(store objstore.Store) error {
 		member := must(cluster.Join(w.ctx, w.Catalog, store))
-		_, err := backup.Open(w.ctx, backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet})
+		_, err := backup.Open(w.ctx, cataloglog.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}, backup.Witness{})
 		return err
 	}
 	if err := open(copied); !errors.Is(err, cluster.ErrOldBucket) {
 		t.Errorf("with the copy: %v", err)
 	}
-	images := w.Store.Objects(backup.Folder)
-	w.Must(w.Store.Delete(w.ctx, images[len(images)-1].Name))
+	logObjects := w.Store.Objects(cataloglog.Folder)
+	w.Must(w.Store.Delete(w.ctx, logObjects[len(logObjects)-1].Name))
 	if err := open(w.Store); err != nil {
-		t.Errorf("without the newest image: %v", err)
+		t.Errorf("without the newest log object: %v", err)
 	}
 }
 
-// An image of the waiting epoch would hide those of the one before from every later restore.
+// A log object of the waiting epoch would hide those of the one before from every later restore.
 func TestABackupWhileARestoreWaitsHidesNothingFromTheNext(t *testing.T) {
 	w, cat := newWorld(t), catalog.NewMemory()
 	w.Create("only-in-the-file", 1)
 	cfg := w.config(cat)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	must(Run(w.ctx, cfg))
-	if _, _, err := backup.Save(w.ctx, must(backup.Visit(w.ctx, cat, w.Store)), w.Store); !errors.Is(err, cluster.ErrReadOnly) {
+	if _, _, err := cataloglog.Save(w.ctx, must(backup.Visit(w.ctx, cat, w.Store)), w.Store); !errors.Is(err, cluster.ErrReadOnly) {
 		t.Errorf("a backup before the restore is accepted got %v", err)
 	}
-	cfg.Backups = []*backup.Image{file}
+	cfg.Backups = []*cataloglog.LogObject{file}
 	if account := must(Run(w.ctx, cfg)); !strings.Contains(account, "only-in-the-file") {
 		t.Error(account)
 	}
@@ -388,7 +389,7 @@ func TestARetryGetsItsOffsetThoughTwoCheckpointsAreLostWithTheCatalog(t *testing
 }
 
 func TestProducersThatARestoreCannotHaveAreHeldAndStoreNothingTwice(t *testing.T) {
-	// After a quiet hour no image has the early entries. After busy minutes the first producer is in a run of idle ones.
+	// After a quiet hour no log object has the early entries. After busy minutes the first producer is in a run of idle ones.
 	for _, c := range []struct{ busy, idle time.Duration }{{0, time.Hour}, {3 * lane.IdleAfter, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			const batches = 29
@@ -406,7 +407,7 @@ func TestProducersThatARestoreCannotHaveAreHeldAndStoreNothingTwice(t *testing.T
 			}
 			time.Sleep(c.idle)
 			b.stop()
-			for _, object := range slices.Concat(store.Objects(lane.Folder), store.Objects(backup.Folder)) {
+			for _, object := range slices.Concat(store.Objects(lane.Folder), store.Objects(cataloglog.Folder)) {
 				if strings.HasPrefix(object.Name, lane.Folder) || c.idle > 0 && !strings.HasSuffix(object.Name, ".backup") {
 					must(0, store.Delete(t.Context(), object.Name))
 				}
@@ -442,7 +443,7 @@ func TestANodeThatStartsOnACopyWhileARestoreWaitsCommitsNothingIntoIt(t *testing
 	account := must(Run(w.ctx, w.config(cat)))
 	start := func(store objstore.Store) *cluster.Cluster {
 		member := must(cluster.Join(w.ctx, cat, store))
-		must(backup.Open(w.ctx, backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}))
+		must(backup.Open(w.ctx, cataloglog.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}, backup.Witness{}))
 		return member
 	}
 	commitObject := func(member *cluster.Cluster) error {
@@ -493,10 +494,10 @@ func TestACopyFromBetweenTwoTriesToAcceptIsRefused(t *testing.T) {
 func TestABackupOfAnEarlierEpochIsNotPassedOverInSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, cat := newWorld(t), catalog.NewMemory()
-		earlier := must(backup.Take(w.ctx, w.Catalog))
+		earlier := must(cataloglog.Take(w.ctx, w.Catalog))
 		_ = Accept(w.ctx, neverUnsealed{cat}, w.Store, token(must(Run(w.ctx, w.config(cat)))))
 		cfg := w.config(catalog.NewMemory())
-		cfg.Backups = []*backup.Image{earlier}
+		cfg.Backups = []*cataloglog.LogObject{earlier}
 		if account := must(Run(w.ctx, cfg)); !strings.Contains(account, "NOT USED") {
 			t.Error(account)
 		}

@@ -61,8 +61,8 @@ func TestALostHeadIsLeftToARepairAfterTheRestore(t *testing.T) {
 			w.Produce(wide)
 		}
 		// Only a backup is left, as in a cluster that has long been idle.
-		for _, image := range w.images() {
-			w.Must(w.Store.Delete(w.ctx, image))
+		for _, logObject := range w.logObjects() {
+			w.Must(w.Store.Delete(w.ctx, logObject))
 		}
 		w.backUp()
 		before := w.consume()

@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/copies"
 	"github.com/tarnhq/tarn/internal/state/damage"
@@ -22,6 +23,9 @@ import (
 const generalSkip = 1 << 28
 
 // A laneTail is what is known of a lane beyond its tables.
+//
+// Ends begins where the tables end, and buildLane moves it on. Invariant: after that, no slot with a topic ends
+// before given or claimed, so those offsets are not given out again.
 type laneTail struct {
 	lane.Rebuild
 	entries map[lane.Position]*lane.Entry // those that a table lacks
@@ -38,8 +42,8 @@ type laneTail struct {
 	entered [lane.Slots]record.Offset
 	// ordered is given by the entries that a migration has recorded.
 	ordered [lane.Slots]record.Offset
-	// imaged is given without what only table files tell of.
-	imaged [lane.Slots]record.Offset
+	// logged is given without what only table files tell of.
+	logged [lane.Slots]record.Offset
 	// withSegments are the entries, folded or not, whose segments are in the bucket. noted has the positions of this epoch's.
 	withSegments []*lane.Entry
 	noted        map[lane.Position]bool
@@ -47,7 +51,7 @@ type laneTail struct {
 	next [lane.Slots]*lane.Entry
 }
 
-// readEntries gathers the lanes' entries from the spills, the images and the claims.
+// readEntries gathers the lanes' entries from the spills, the log objects and the claims.
 func (b *builder) readEntries(ctx context.Context) error {
 	for _, id := range b.topics.LanesInUse() {
 		b.lanes[id] = b.newLaneTail(id)
@@ -64,14 +68,16 @@ func (b *builder) readEntries(ctx context.Context) error {
 	if err := b.eachLane(ctx, b.readSpills); err != nil {
 		return err
 	}
-	anchor, beforeLoss, err := b.Entries(ctx, backup.EntryVisitor{OfBand: b.addBandEntry, OfLane: b.addEntry, HasAll: b.hasAllEntries})
+	// The log objects are read newest first, until no lane has a gap. The anchor says where they end in each band,
+	// and so where the claims in the segments take over.
+	anchor, beforeLoss, err := b.Entries(ctx, cataloglog.EntryVisitor{OfBand: b.addBandEntry, OfLane: b.addEntry, HasAll: b.hasAllEntries})
 	if err != nil {
 		return err
 	}
 	if err := b.readClaims(ctx, anchor); err != nil {
 		return err
 	}
-	if err := b.replaceLostImages(ctx, beforeLoss, anchor); err != nil {
+	if err := b.replaceLostLogObjects(ctx, beforeLoss, anchor); err != nil {
 		return err
 	}
 	if err := b.fillGaps(ctx); err != nil {
@@ -139,7 +145,7 @@ func (b *builder) newLaneTail(id lane.ID) *laneTail {
 }
 
 // vacated returns the slots of a lane whose topics are known to have been deleted.
-func (b *builder) vacated(id lane.ID) lane.SlotSet { return cmp.Or(b.Settled, b.imaged).Vacated(id) }
+func (b *builder) vacated(id lane.ID) lane.SlotSet { return cmp.Or(b.Settled, b.logged).Vacated(id) }
 
 func (b *builder) addEntry(e *lane.Entry) {
 	b.mu.Lock()
@@ -203,21 +209,21 @@ func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
 // readSpill falls back on a spill's copy. If that is no better, the error is the spill's own.
 func (b *builder) readSpill(ctx context.Context, spill lane.Spill) (entries []*lane.Entry, _ error) {
 	read := func(from lane.Spill) error {
-		return backup.Insist(ctx, func() (err error) {
+		return damage.Insist(ctx, func() (err error) {
 			entries, err = lane.Log{Store: b.store}.ReadSpill(ctx, from)
 			return err
 		})
 	}
 	err := read(spill)
 	if damage.Is(err) {
-		if ofCopy := read(backup.CopyOf(spill)); !damage.Is(ofCopy) {
+		if ofCopy := read(cataloglog.CopyOf(spill)); !damage.Is(ofCopy) {
 			err = ofCopy
 		}
 	}
 	return entries, err
 }
 
-// fillGaps looks for the entries that the images lack. Those are the ones that came and went while the transcript
+// fillGaps looks for the entries that the log objects lack. Those are the ones that came and went while the catalog log
 // stood still, and the ones that only a backup has, without their producers. A table that has to go back needs
 // them again, and so does a lane that has lost its checkpoint.
 func (b *builder) fillGaps(ctx context.Context) error {
@@ -282,7 +288,7 @@ func (l *laneTail) reachesFurther(e *lane.Entry) bool {
 }
 
 // inferEnds finds where a table ends whose index has lost its head. Every entry has a run
-// for every slot, and of those after a table's position the Images leave out only some
+// for every slot, and of those after a table's position the log objects leave out only some
 // that have no records for it.
 func (b *builder) inferEnds(context.Context) error {
 	for _, t := range b.tables {
@@ -296,7 +302,7 @@ func (b *builder) inferEnds(context.Context) error {
 			case l.Folded[slot] == 0:
 				l.Ends[slot] = 0
 			case e == nil:
-				return fmt.Errorf("cannot tell where topic %s ends: the head of its index is lost, and no image has a later entry of lane %d", t.Name, id)
+				return fmt.Errorf("cannot tell where topic %s ends: the head of its index is lost, and no log object has a later entry of lane %d", t.Name, id)
 			case e.Position == l.Folded[slot]:
 				l.Ends[slot], l.TimeMs = e.Runs[slot].End, max(l.TimeMs, e.TimeMs)
 			default:
@@ -321,6 +327,8 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 			continue // a table that was advanced has its events
 		}
 		if !e.IsHole() {
+			// An entry without its segment cannot be read, so it is left out. Its offsets become part of the next
+			// hole.
 			stored, err := b.findSegment(ctx, e.Block.Segment)
 			if err != nil {
 				return err
@@ -330,6 +338,8 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 			}
 			e.Block.Segment = stored
 		}
+		// Consumers may have seen these events at these offsets. So if entries before this one are lost, a hole takes
+		// their place, and the events do not move up.
 		b.skip(l, l.Gap(e), e)
 		before := l.Ends
 		l.Extend(e)
@@ -344,6 +354,8 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		b.report(fmt.Errorf("%d entries of lane %d name segments that are not in the bucket", gone, l.Lane))
 	}
 
+	// unknown is how many offsets each slot may have given out beyond the last event that is back. Too many only make
+	// a longer hole, while too few would give one offset to two events.
 	var unknown [lane.Slots]record.Offset
 	for _, tenant := range b.topics.Tenants(l.Lane) {
 		for _, slot := range tenant.Partitions() {
@@ -353,6 +365,7 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 				unknown[slot] += l.stray[slot]
 			}
 			unknown[slot] = max(unknown[slot], l.claimed[slot]-l.Ends[slot])
+			// A segment whose claims cannot be read may have been full, and all of this partition.
 			unknown[slot] += record.Offset(b.uncounted) * maxRecordsInSegment
 			if b.cfg.SkipOffsets {
 				unknown[slot] += generalSkip
@@ -360,8 +373,10 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		}
 	}
 	if l.lostCommits && !b.fromFile && unknown != [lane.Slots]record.Offset{} {
-		b.report(fmt.Errorf("claims prove entries of lane %d that no image or segment has", l.Lane))
+		b.report(fmt.Errorf("claims prove entries of lane %d that no log object or segment has", l.Lane))
 	}
+	// The producers' state must match the events that are back. If it counted a lost batch as stored, a retry of that
+	// would be dropped as a duplicate.
 	hasProducers := false
 	if gone == 0 {
 		var err error

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 )
 
@@ -14,7 +14,7 @@ func TestARestoreFromAFileKeepsANameWhereItHadMovedThoughColumnsCameLater(t *tes
 	w := newWorld(t)
 	w.addProperties(1, `"zip":{"type":"integer"}`)
 	w.addProperties(2, `"zip":{"type":"string"}`)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	w.addProperties(3, `"zip":{"type":"string"},"tip":{"type":"integer"}`)
 	w.Value = `{"zip":"N1","tip":3}`
 	w.fileThatTheSweepOvertakes()

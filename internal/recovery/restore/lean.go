@@ -1,6 +1,6 @@
 package restore
 
-// Images have entries as the catalog did, so a lean one tells of its producers only through its claim.
+// Log objects have entries as the catalog did, so a lean one tells of its producers only through its claim.
 // A lane that lacks one such claim keeps no producer, and holds them all: see holdProducers.
 
 import (
@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -24,14 +23,14 @@ const maxParallelTrails = 16
 // completeLean gives the lean entries since each lane's checkpoint their producers.
 func (b *builder) completeLean(ctx context.Context) error {
 	// A claim is called lost only if several reads have failed.
-	err := backup.Insist(ctx, func() error { return b.completeFromTrailers(ctx) })
+	err := damage.Insist(ctx, func() error { return b.completeFromTrailers(ctx) })
 	if !damage.Is(err) {
 		return err
 	}
 	if err := b.completeFromTrails(ctx); err != nil {
 		return err
 	}
-	if lacking := b.leanEntries(); len(lacking) > 0 && b.HadTranscript() && !b.fromFile {
+	if lacking := b.leanEntries(); len(lacking) > 0 && b.HadCatalogLog() && !b.fromFile {
 		b.report(fmt.Errorf("the producers of lane %d cannot be read from its claims: %w", lacking[0].Lane, err))
 	}
 	return nil
@@ -83,7 +82,7 @@ func (b *builder) completeFromTrails(ctx context.Context) error {
 		}
 		reads.Go(func() error {
 			var trimmed []*lane.BandEntry
-			err := backup.Insist(ctx, func() (err error) {
+			err := damage.Insist(ctx, func() (err error) {
 				_, trimmed, err = lane.Log{Store: b.store}.ReadBandTrail(ctx, 0, lane.Extent{Object: object})
 				return err
 			})

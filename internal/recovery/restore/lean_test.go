@@ -16,8 +16,8 @@ import (
 	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -42,7 +42,7 @@ type crowd struct {
 
 func withCrowd(t *testing.T, test func(*crowd)) {
 	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) }) // a broker's last look at its lease outlives it
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // a broker's last lease check outlives it
 		c := &crowd{world: newWorld(t)}
 		ids := cluster.NewProducerIDs(c.Cluster)
 		for range crowdSize {
@@ -264,7 +264,7 @@ func TestAnOldRetryIsTracedThroughLeanEntriesAndTheirTrail(t *testing.T) {
 func TestAnotherCopyStandsInForADamagedTrailer(t *testing.T) {
 	withCrowd(t, func(c *crowd) {
 		e := c.produce(2)
-		c.Twin(e.Segment)
+		c.Duplicate(e.Segment)
 		c.replace(e.Object(), func(data []byte) []byte { return data[:len(data)-1] })
 		c.takeOver()
 		c.wantRetryGetsItsOffsets(1)
@@ -329,7 +329,7 @@ func TestARepairHoldsThemThoughTheHorizonPassesWhileItLooks(t *testing.T) {
 func TestARepairGetsTheProducersOfALostClaimFromTheSequencer(t *testing.T) {
 	withCrowd(t, func(c *crowd) {
 		c.damageTrailer(c.produce(2))
-		if report := c.repair(false); len(report.LostProducers) > 0 || len(report.Mended) != 1 {
+		if report := c.repair(false); len(report.LostProducers) > 0 || len(report.Repaired) != 1 {
 			c.t.Fatalf("%+v", report)
 		}
 		c.takeOver()
@@ -365,12 +365,12 @@ func TestATakeoverDoesNotWaitForASegmentThatHangs(t *testing.T) {
 
 func TestARestoreKeepsTheProducersOfLeanEntries(t *testing.T) {
 	for name, meanwhile := range map[string]func(*crowd){
-		"at once":         func(c *crowd) { c.broker.stop() },
-		"after an image":  func(c *crowd) { c.broker.stop(); c.record() },
-		"after the sweep": (*crowd).foldAndSweep,
+		"at once":            func(c *crowd) { c.broker.stop() },
+		"after a log object": func(c *crowd) { c.broker.stop(); c.record() },
+		"after the sweep":    (*crowd).foldAndSweep,
 		"from a backup": func(c *crowd) {
 			c.foldAndSweep()
-			c.Must(c.Store.Delete(c.ctx, c.images()...))
+			c.Must(c.Store.Delete(c.ctx, c.logObjects()...))
 			c.backUp()
 		},
 	} {
@@ -431,14 +431,14 @@ func TestARestoreFindsSweptClaimsInTheTrails(t *testing.T) {
 }
 
 func TestADamagedLeanEntryIsPutBackAsItWas(t *testing.T) {
-	for _, imaged := range []bool{false, true} {
+	for _, logged := range []bool{false, true} {
 		for _, rounds := range []int{1, 2} { // the first claim of a takeover is late
 			withCrowd(t, func(c *crowd) {
 				c.produce(10)
 				c.takeOver()
 				e := c.produce(rounds)
 				c.broker.stop()
-				if imaged {
+				if logged {
 					c.foldAndSweep()
 				}
 				key, spoilt := e.Band.Key(e.Position), e.Encode()
@@ -450,9 +450,9 @@ func TestADamagedLeanEntryIsPutBackAsItWas(t *testing.T) {
 				if gc.New(gc.Config{Catalog: c.Catalog, Store: c.Store, Cluster: c.Cluster, Logger: quiet}).SweepLog(c.ctx) == nil {
 					c.t.Error("the sweep went on")
 				}
-				damaged := must(backup.FindDamage(c.ctx, c.Catalog, catalog.Key(key)))
-				if original := must(backup.Originals(c.ctx, c.Cluster, c.Store, damaged))[key]; !slices.Equal(original, e.Encode()) {
-					c.t.Errorf("imaged: %v, rounds: %d: its original has %d bytes", imaged, rounds, len(original))
+				damaged := must(cataloglog.FindDamage(c.ctx, c.Catalog, catalog.Key(key)))
+				if original := must(cataloglog.Originals(c.ctx, c.Cluster, c.Store, damaged))[key]; !slices.Equal(original, e.Encode()) {
+					c.t.Errorf("logged: %v, rounds: %d: its original has %d bytes", logged, rounds, len(original))
 				}
 			})
 		}

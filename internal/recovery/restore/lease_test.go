@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -20,7 +20,7 @@ func TestNoChangeIsConfirmedThatARestoreHasMissed(t *testing.T) {
 	testChangesDuringARestore(t, func(store objstore.Store) objstore.Store { return store })
 }
 
-// A restore cannot fence a node whose links are lost, so only the wait for the leases keeps it from missing an image.
+// A restore cannot fence a node whose links are lost, so only the wait for the leases keeps it from missing a log object.
 func TestNoChangeIsConfirmedThatARestoreHasMissedThoughTheLinksAreLost(t *testing.T) {
 	testChangesDuringARestore(t, func(store objstore.Store) objstore.Store { return withoutFolder{store, chain.Folder} })
 }
@@ -45,13 +45,13 @@ func testChangesDuringARestore(t *testing.T, view func(objstore.Store) objstore.
 			must(0, create("early"))
 			time.Sleep(idle)
 
-			// The restore begins while the next image is on its way, and gets as far as it can without waiting.
+			// The restore begins while the next log object is on its way, and gets as far as it can without waiting.
 			var restoring sync.WaitGroup
 			begin := sync.OnceFunc(func() {
 				restoring.Go(func() { must(Run(t.Context(), Config{Catalog: restored, Store: view(store), Logger: quiet})) })
 			})
 			b.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-				if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, backup.Folder) {
+				if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cataloglog.Folder) {
 					begin()
 					time.Sleep(time.Millisecond)
 				}

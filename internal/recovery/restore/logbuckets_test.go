@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -19,7 +20,7 @@ func (w *world) withOneThinSegment() (_ objstore.Store, name string) {
 		buckets[i] = objstore.LogBucket{Name: fmt.Sprint("log-", i), Store: objstore.NewMemory()}
 	}
 	store := objstore.NewLogStore(w.Store, "main", buckets)
-	must(store.Mend(w.ctx, w.Cluster.Identity().ID))
+	must(store.Repair(w.ctx, w.Cluster.Identity().ID))
 
 	w.record()
 	w.SegmentFolder = objstore.KeyRanges(segment.Folder)[0]
@@ -27,7 +28,7 @@ func (w *world) withOneThinSegment() (_ objstore.Store, name string) {
 	w.Must(buckets[0].Store.Put(w.ctx, name, must(w.Store.Get(w.ctx, name, objstore.Whole))))
 	w.Must(w.Store.Delete(w.ctx, name))
 	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{cluster.PutLogBuckets(store)}}))
-	_, _, err := backup.Save(w.ctx, must(backup.Visit(w.ctx, w.Catalog, store)), store)
+	_, _, err := cataloglog.Save(w.ctx, must(backup.Visit(w.ctx, w.Catalog, store)), store)
 	w.Must(err)
 	return store, name
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -142,8 +142,8 @@ func (w *world) restoreDespiteDamage() string {
 	return account
 }
 
-func (w *world) images() (names []string) {
-	for _, object := range w.Store.Objects(backup.Folder) {
+func (w *world) logObjects() (names []string) {
+	for _, object := range w.Store.Objects(cataloglog.Folder) {
 		names = append(names, object.Name)
 	}
 	return names
@@ -178,7 +178,7 @@ func TestARestoreThatLosesNothingLeavesNoHoleAndNoSideTopic(t *testing.T) {
 	}
 }
 
-// history makes images of all kinds, with a topic that is created and one that grows.
+// history makes log objects of all kinds, with a topic that is created and one that grows.
 func (w *world) history() {
 	for step := range 8 {
 		w.Produce(w.a, w.b)
@@ -211,13 +211,13 @@ func (w *world) offsetOf(name string) int64 {
 	return offset.At
 }
 
-// imagesByRecord returns each backup by itself, and each image of keys with the copies of its image of entries.
-func (w *world) imagesByRecord() (records [][]string) {
+// logObjectsByRecord returns each backup by itself, and each log object of keys with the copies of its log object of entries.
+func (w *world) logObjectsByRecord() (records [][]string) {
 	var objects []string
-	all := w.images()
+	all := w.logObjects()
 	for i, name := range all {
 		objects = append(objects, name)
-		copyFollows := i+1 < len(all) && backup.ImageOf(all[i+1]) == backup.ImageOf(name)
+		copyFollows := i+1 < len(all) && cataloglog.StemOf(all[i+1]) == cataloglog.StemOf(name)
 		if !strings.HasSuffix(name, ".entries") && !copyFollows {
 			records = append(records, objects)
 			objects = nil
@@ -226,28 +226,28 @@ func (w *world) imagesByRecord() (records [][]string) {
 	return records
 }
 
-func TestARestoreFallsBackPastBadImagesAndNeverReusesAnOffset(t *testing.T) {
+func TestARestoreFallsBackPastBadLogObjectsAndNeverReusesAnOffset(t *testing.T) {
 	tier.Slow(t)
 	spoil := func(data []byte) []byte {
-		im := must(backup.Decode(data))
-		for _, item := range slices.Concat(im.Items, im.Log) {
+		obj := must(cataloglog.Decode(data))
+		for _, item := range slices.Concat(obj.Items, obj.Log) {
 			flip(item.Value)
 		}
-		return im.Encode()
+		return obj.Encode()
 	}
 	harms := map[string]func(w *world, object string){
 		"flipped":      func(w *world, object string) { w.replace(object, flip) },
 		"missing":      func(w *world, object string) { w.Must(w.Store.Delete(w.ctx, object)) },
 		"badly valued": func(w *world, object string) { w.replace(object, spoil) },
 	}
-	const images = 10
+	const logObjects = 10
 	for name, harm := range harms {
 		for count := 1; count <= 3; count++ {
-			for first := range images - count + 1 {
+			for first := range logObjects - count + 1 {
 				w := newWorld(t)
 				w.history()
-				before, all := w.consume(), w.imagesByRecord()
-				if len(all) != images {
+				before, all := w.consume(), w.logObjectsByRecord()
+				if len(all) != logObjects {
 					t.Fatal(all)
 				}
 				bad := slices.Concat(all[first : first+count]...)
@@ -255,14 +255,14 @@ func TestARestoreFallsBackPastBadImagesAndNeverReusesAnOffset(t *testing.T) {
 					harm(w, object)
 				}
 				if first == 0 && count == 3 { // all that have the first topics
-					if _, err := Run(w.ctx, w.config(catalog.NewMemory())); !errors.Is(err, backup.ErrNoBackup) || w.Cluster.Verify(w.ctx) != nil {
+					if _, err := Run(w.ctx, w.config(catalog.NewMemory())); !errors.Is(err, cataloglog.ErrNoBackup) || w.Cluster.Verify(w.ctx) != nil {
 						t.Errorf("%s: %v", name, err)
 					}
 					continue
 				}
 				account := w.restoreDespiteDamage()
 				t.Logf("%s: %v", name, bad)
-				after, newest := w.consume(), first+count == images
+				after, newest := w.consume(), first+count == logObjects
 				lost := after.lost(t, before.events)
 
 				if _, exists := after.ends[place{topic: "late"}]; !exists {
@@ -273,9 +273,9 @@ func TestARestoreFallsBackPastBadImagesAndNeverReusesAnOffset(t *testing.T) {
 				}
 				after.wantSalvaged(t, before.events, lost)
 				if count == 1 && !newest && (len(lost) > 0 || w.offsetOf("g") != 7) {
-					t.Fatalf("one image cost %v, and the group is at %d", lost, w.offsetOf("g"))
+					t.Fatalf("one log object cost %v, and the group is at %d", lost, w.offsetOf("g"))
 				}
-				// Nothing shows that the newest images were ever there.
+				// Nothing shows that the newest log objects were ever there.
 				if unseen := name == "missing" && newest; len(lost) > 0 && !unseen && !strings.Contains(account, "DAMAGE") {
 					t.Fatal(account)
 				}
@@ -286,7 +286,7 @@ func TestARestoreFallsBackPastBadImagesAndNeverReusesAnOffset(t *testing.T) {
 
 func TestProducersOfEventsThatOnlyATableFileTellsOfAreHeld(t *testing.T) {
 	w := newWorld(t)
-	known := w.images()
+	known := w.logObjects()
 	for range 3 {
 		w.Produce(w.a)
 	}
@@ -294,7 +294,7 @@ func TestProducersOfEventsThatOnlyATableFileTellsOfAreHeld(t *testing.T) {
 	w.Pass(2)
 	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, RecordHorizon: w.recorder.RecordHorizon, Logger: quiet}).SweepLog(w.ctx))
 	before := w.consume()
-	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(known, name) })...))
+	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.logObjects(), func(name string) bool { return slices.Contains(known, name) })...))
 	if left := w.Store.Objects(segment.Folder); len(left) > 0 {
 		t.Fatal(left)
 	}
@@ -340,7 +340,7 @@ func TestAKeyOfAnUnknownKindIsRestoredAndAHintIsNot(t *testing.T) {
 	}
 }
 
-func TestAGroupIsAsOfTheTranscriptThoughItsLogHasStartedAfresh(t *testing.T) {
+func TestAGroupIsAsOfTheCatalogLogThoughItsLogHasStartedAfresh(t *testing.T) {
 	w := newWorld(t)
 	const commits = 600
 	w.Skip(w.a, commits, hole.LostObject)
@@ -359,17 +359,17 @@ func TestAGroupIsAsOfTheTranscriptThoughItsLogHasStartedAfresh(t *testing.T) {
 }
 
 // An operator who has read the account may want to restore again, in another way.
-func TestAnEpochThatIsNotAcceptedLeavesNoImage(t *testing.T) {
+func TestAnEpochThatIsNotAcceptedLeavesNoLogObject(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, cat := newWorld(t), catalog.NewMemory()
 		must(Run(w.ctx, w.config(cat)))
 		w.MoveTo(cat)
-		before, recorder := w.images(), w.newRecorder()
+		before, recorder := w.logObjects(), w.newRecorder()
 		running, stop := context.WithTimeout(w.ctx, time.Minute)
 		defer stop()
 		w.Must(recorder.Run(running))
-		if err := recorder.Record(w.ctx); !errors.Is(err, cluster.ErrReadOnly) || !slices.Equal(before, w.images()) {
-			t.Error(err, w.images())
+		if err := recorder.Record(w.ctx); !errors.Is(err, cluster.ErrReadOnly) || !slices.Equal(before, w.logObjects()) {
+			t.Error(err, w.logObjects())
 		}
 	})
 }
@@ -428,9 +428,9 @@ func TestASpillThatIsLostWithTheCatalogIsReadFromItsCopy(t *testing.T) {
 		w.Pass(100)
 		idle, cancel := context.WithTimeout(w.ctx, 10*time.Minute)
 		defer cancel()
-		w.Must(backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Preferred: func() bool { return true }, Logger: quiet}).Run(idle))
-		if slices.ContainsFunc(w.images(), func(name string) bool { return strings.HasSuffix(name, ".transcript") }) {
-			t.Fatalf("the transcript is still there: %v", w.images())
+		w.Must(cataloglog.NewRecorder(cataloglog.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Preferred: func() bool { return true }, Logger: quiet}).Run(idle))
+		if slices.ContainsFunc(w.logObjects(), func(name string) bool { return strings.HasSuffix(name, ".transcript") }) {
+			t.Fatalf("the catalog log is still there: %v", w.logObjects())
 		}
 		w.Must(w.Store.Delete(w.ctx, spills[len(spills)-1].Object))
 
@@ -452,16 +452,16 @@ func TestARestoredGroupHasAllItsRetentionBeforeIt(t *testing.T) {
 	}
 }
 
-// restoreWithEventsOnlyInFiles loses the Images and the segments of some folded events. It returns
+// restoreWithEventsOnlyInFiles loses the log objects and the segments of some folded events. It returns
 // the events from before, and the table files.
 func (w *world) restoreWithEventsOnlyInFiles() (before stream, files []objstore.Object) {
-	known := w.images()
+	known := w.logObjects()
 	w.Produce(w.a)
 	w.fold(w.a)
 	w.Pass(2)
 	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, RecordHorizon: w.recorder.RecordHorizon, Logger: quiet}).SweepLog(w.ctx))
 	before, files = w.consume(), w.Store.Objects(path.Dir(index.FileName(w.a.ID, "")))
-	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(known, name) })...))
+	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.logObjects(), func(name string) bool { return slices.Contains(known, name) })...))
 	w.restore()
 	return before, files
 }
@@ -523,15 +523,15 @@ func TestAnAccountTellsOfNoLossThatDidNotHappen(t *testing.T) {
 			says: []string{"even if it was acknowledged", "Only topics with ack.after.transcript=false"},
 			omit: []string{"NO ACKNOWLEDGED EVENT", "Repeat any", "forgotten"},
 		},
-		"a damaged image": {
+		"a damaged log object": {
 			from: level.Newest,
 			lose: func(w *world) {
 				w.Produce(w.a)
 				w.Create("c", 1)
 				w.record()
-				all := w.images()
+				all := w.logObjects()
 				for _, name := range all {
-					if backup.ImageOf(name) == backup.ImageOf(all[len(all)-1]) {
+					if cataloglog.StemOf(name) == cataloglog.StemOf(all[len(all)-1]) {
 						w.replace(name, flip)
 					}
 				}
@@ -552,7 +552,7 @@ func TestAnAccountTellsOfNoLossThatDidNotHappen(t *testing.T) {
 }
 
 // Up to level 3 such a file had events that were never acknowledged.
-func TestAFileThatIsAheadOfTheTranscriptCostsNoProducerItsState(t *testing.T) {
+func TestAFileThatIsAheadOfTheCatalogLogCostsNoProducerItsState(t *testing.T) {
 	for _, l := range []level.Level{3, level.Newest} {
 		w := newWorld(t)
 		w.Produce(w.a)

@@ -4,13 +4,13 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 )
 
 func TestARestoreFromAFileGivesNoFieldTheColumnOfAnother(t *testing.T) {
 	w := newWorld(t)
 	w.addProperties(1, `"zip":{"type":"integer"}`)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	w.addProperties(2, `"zip":{"type":"integer"},"zip_string":{"type":"string"}`)
 	w.Value = `{"zip":2,"zip_string":"other"}`
 	w.fileThatTheSweepOvertakes()

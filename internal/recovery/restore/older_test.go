@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/node/migrate"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -27,29 +28,29 @@ import (
 
 const firstWithBands level.Level = 4
 
-// asOfLevel returns an image of keys, or a backup, as the release of an earlier level would have written it.
-func asOfLevel(im *backup.Image, l level.Level) *backup.Image {
+// asOfLevel returns a log object of keys, or a backup, as the release of an earlier level would have written it.
+func asOfLevel(obj *cataloglog.LogObject, l level.Level) *cataloglog.LogObject {
 	type identity struct {
 		cluster.Identity
 		Level level.Level `json:"Level,omitempty"`
 	}
-	value := envelope.Format{Tag: "ID", Version: 2}.Marshal(identity{im.Cluster, l})
+	value := envelope.Format{Tag: "ID", Version: 2}.Marshal(identity{obj.Cluster, l})
 	if l == level.Oldest {
-		value = envelope.Format{Tag: "ID", Version: 1}.Marshal(im.Cluster)
+		value = envelope.Format{Tag: "ID", Version: 1}.Marshal(obj.Cluster)
 	}
-	im.Level = l
-	im.Items[slices.IndexFunc(im.Items, func(item catalog.Item) bool { return item.Key == cluster.IdentityKey })].Value = value
+	obj.Level = l
+	obj.Items[slices.IndexFunc(obj.Items, func(item catalog.Item) bool { return item.Key == cluster.IdentityKey })].Value = value
 	if l < firstWithBands {
-		im.Anchor = nil
-		im.Items = byLane(im.Items, l)
-		im.Log = byLane(im.Log, l)
+		obj.Anchor = nil
+		obj.Items = byLane(obj.Items, l)
+		obj.Log = byLane(obj.Log, l)
 	}
-	if l == level.Oldest && !im.IsBackup() {
-		im.Items = slices.DeleteFunc(im.Items, func(item catalog.Item) bool {
+	if l == level.Oldest && !obj.IsBackup() {
+		obj.Items = slices.DeleteFunc(obj.Items, func(item catalog.Item) bool {
 			return groupstore.Keys.Contains(item.Key) || strings.HasPrefix(item.Key, lane.CheckpointPrefix)
 		})
 	}
-	return must(backup.Decode(im.Encode()))
+	return must(cataloglog.Decode(obj.Encode()))
 }
 
 // byLane replaces the entries of bands by those of their first lanes.
@@ -62,40 +63,40 @@ func byLane(items []catalog.Item, l level.Level) []catalog.Item {
 			}
 			items[i].Key = e.Lane.After(e.Position - 1).Start
 			items[i].Value = e.Encode()
-			items[i].Revision = 1 // it may be newer than the image that it goes into
+			items[i].Revision = 1 // it may be newer than the log object that it goes into
 		}
 	}
 	return items
 }
 
-// makeImagesOfLevel rewrites a bucket's images. Those of entries go into the newest of keys.
-func makeImagesOfLevel(ctx context.Context, store *objstore.Memory, l level.Level) {
+// makeLogObjectsOfLevel rewrites a bucket's log objects. Those of entries go into the newest of keys.
+func makeLogObjectsOfLevel(ctx context.Context, store *objstore.Memory, l level.Level) {
 	if l == level.Newest {
 		return
 	}
 	var entries []catalog.Item
-	for _, object := range store.Objects(backup.Folder) {
-		im := must(backup.Decode(must(store.Get(ctx, object.Name, objstore.Whole))))
-		if im.OnlyEntries && l >= firstWithBands {
-			im.Level = l
-			must(0, store.Put(ctx, object.Name, im.Encode()))
+	for _, object := range store.Objects(cataloglog.Folder) {
+		obj := must(cataloglog.Decode(must(store.Get(ctx, object.Name, objstore.Whole))))
+		if obj.OnlyEntries && l >= firstWithBands {
+			obj.Level = l
+			must(0, store.Put(ctx, object.Name, obj.Encode()))
 			continue
 		}
 		must(0, store.Delete(ctx, object.Name))
-		if im.OnlyEntries {
-			entries = append(entries, im.Log...)
+		if obj.OnlyEntries {
+			entries = append(entries, obj.Log...)
 			continue
 		}
-		_, _, err := backup.Put(ctx, store, asOfLevel(im, l))
+		_, _, err := cataloglog.Put(ctx, store, asOfLevel(obj, l))
 		must(0, err)
 	}
 	if l >= firstWithBands {
 		return
 	}
-	for _, object := range slices.Backward(store.Objects(backup.Folder)) {
-		if im := must(backup.Decode(must(store.Get(ctx, object.Name, objstore.Whole)))); !im.IsBackup() {
-			im.Log = append(im.Log, byLane(entries, l)...)
-			_, _, err := backup.Put(ctx, store, im)
+	for _, object := range slices.Backward(store.Objects(cataloglog.Folder)) {
+		if obj := must(cataloglog.Decode(must(store.Get(ctx, object.Name, objstore.Whole)))); !obj.IsBackup() {
+			obj.Log = append(obj.Log, byLane(entries, l)...)
+			_, _, err := cataloglog.Put(ctx, store, obj)
 			must(0, errors.Join(err, store.Delete(ctx, object.Name)))
 			return
 		}
@@ -104,7 +105,7 @@ func makeImagesOfLevel(ctx context.Context, store *objstore.Memory, l level.Leve
 
 // restoreAndMigrate does what the command's two steps do.
 func restoreAndMigrate(ctx context.Context, store *objstore.Memory, from level.Level) (_ *catalog.Memory, account string) {
-	makeImagesOfLevel(ctx, store, from)
+	makeLogObjectsOfLevel(ctx, store, from)
 	cat := catalog.NewMemory()
 	account = must(Run(ctx, Config{Catalog: cat, Store: store, Bucket: tabletest.Bucket, Logger: quiet, noNodeRuns: true}))
 	must(0, Accept(ctx, cat, store, token(account)))
@@ -112,7 +113,7 @@ func restoreAndMigrate(ctx context.Context, store *objstore.Memory, from level.L
 	return cat, account
 }
 
-// restoreFromLevel is restore for a bucket whose images are of that level.
+// restoreFromLevel is restore for a bucket whose log objects are of that level.
 func (w *world) restoreFromLevel(l level.Level) string {
 	w.t.Helper()
 	cat, account := restoreAndMigrate(w.ctx, w.Store, l)
@@ -130,11 +131,11 @@ func TestABackupOfAnEarlierLevelIsRestoredAtTheNewestAndGivesOutNoOffsetTwice(t 
 		folded := w.consume()
 		w.Produce(w.a)
 		before := w.consume()
-		w.Must(w.Store.Delete(w.ctx, w.images()...))
+		w.Must(w.Store.Delete(w.ctx, w.logObjects()...))
 
 		cat := catalog.NewMemory()
 		cfg := w.config(cat)
-		cfg.Backups = []*backup.Image{asOfLevel(file, l)}
+		cfg.Backups = []*cataloglog.LogObject{asOfLevel(file, l)}
 		account := must(Run(w.ctx, cfg))
 		if p := must(cluster.ReadProgress(w.ctx, cat)); p.Level != level.Newest || p.Upgrade.From != l {
 			t.Errorf("level %d is restored as %+v", l, p)
@@ -144,7 +145,7 @@ func TestABackupOfAnEarlierLevelIsRestoredAtTheNewestAndGivesOutNoOffsetTwice(t 
 		if lost := after.lost(t, folded.events); len(lost) > 0 {
 			t.Errorf("level %d: %v are lost", l, lost)
 		}
-		// At level 1 no acknowledgement waited for an image, so producers never came back with a restore.
+		// At level 1 no acknowledgement waited for a log object, so producers never came back with a restore.
 		if forgotten := strings.Contains(account, "its producers are forgotten"); forgotten != (l == level.Oldest) {
 			t.Errorf("level %d:\n%s", l, account)
 		}
@@ -158,19 +159,19 @@ func TestALaterRestoreIgnoresAnEarlierEpoch(t *testing.T) {
 	for range 20 {
 		segments = append(segments, w.Produce(w.a))
 	}
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	w.withHidden(segments, func() { w.restore() })
 	w.wantEvents(w.a, 1)
 	w.backUp()
 
 	cat := catalog.NewMemory()
 	cfg := w.config(cat)
-	cfg.Backups = []*backup.Image{file}
+	cfg.Backups = []*cataloglog.LogObject{file}
 	w.adopt(cat, must(Run(w.ctx, cfg)))
 	w.wantEvents(w.a, 2)
 }
 
-func TestWhatAnEarlierLevelsTranscriptLacksBecomesAHoleAndIsSalvaged(t *testing.T) {
+func TestWhatAnEarlierLevelsCatalogLogLacksBecomesAHoleAndIsSalvaged(t *testing.T) {
 	w := newWorld(t)
 	for range 5 {
 		w.Produce(w.a, w.b)
@@ -210,7 +211,7 @@ func TestWhatAnEarlierLevelsTranscriptLacksBecomesAHoleAndIsSalvaged(t *testing.
 	}
 }
 
-func TestProducersMaySkipLostBatchesIfAnEarlierLevelsWaitWasSwitchedOffAfterTheLastImage(t *testing.T) {
+func TestProducersMaySkipLostBatchesIfAnEarlierLevelsWaitWasSwitchedOffAfterTheLastLogObject(t *testing.T) {
 	for _, recordedLater := range []bool{false, true} {
 		w := newWorld(t)
 		w.Create("raises-the-revision", 1)

@@ -13,9 +13,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
-// readOrder takes the entries that a migration found unfolded: see backup.RecordOrder.
+// readOrder takes the entries that a migration found unfolded: see backup.PutOrder.
 func (b *builder) readOrder(ctx context.Context) error {
-	if !b.mayLackImages() {
+	if !b.mayLackLogObjects() {
 		return nil
 	}
 	for _, object := range slices.Sorted(maps.Keys(b.objects)) {

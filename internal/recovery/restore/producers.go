@@ -15,7 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-// A producerTrail is what the Images tell of a lane's producers. Without those, a batch
+// A producerTrail is what the log objects tell of a lane's producers. Without those, a batch
 // that was stored, and whose answer was lost with the catalog, is stored again by its retry.
 type producerTrail struct {
 	checkpoint *lane.Checkpoint
@@ -42,7 +42,7 @@ func (p *producerTrail) add(e *lane.Entry) {
 		maps.DeleteFunc(p.entries, func(position lane.Position, _ *lane.Entry) bool { return position < e.Position })
 		return
 	}
-	// A copy, or each entry would keep its whole Image in memory.
+	// A copy, or each entry would keep its whole log object in memory.
 	p.entries[e.Position] = e.Clone()
 }
 
@@ -57,7 +57,7 @@ func (p *producerTrail) isWhole() bool {
 }
 
 // chooseBases goes back to an earlier checkpoint in each lane whose newest has lost its producers.
-// The entries since then lead to the same state, if the Images have them whole.
+// The entries since then lead to the same state, if the log objects have them whole.
 func (b *builder) chooseBases(ctx context.Context) error {
 	earlier := map[lane.ID]map[lane.Position]*lane.Checkpoint{} // of the lanes that need one
 	work, working := errgroup.WithContext(ctx)
@@ -68,8 +68,8 @@ func (b *builder) chooseBases(ctx context.Context) error {
 			if !damage.Is(err) {
 				return err
 			}
-			// Without a transcript nothing keeps a backup's checkpoint from the sweep.
-			if l.producers.checkpoint.HasHot() && b.HadTranscript() {
+			// Without a catalog log nothing keeps a backup's checkpoint from the sweep.
+			if l.producers.checkpoint.HasHot() && b.HadCatalogLog() {
 				b.report(fmt.Errorf("the producers of lane %d cannot be read from its checkpoint: %w", id, err))
 			}
 			b.mu.Lock()
@@ -115,14 +115,14 @@ func (b *builder) chooseBase(ctx context.Context, p *producerTrail, earlier map[
 }
 
 func (b *builder) verifyHot(ctx context.Context, c *lane.Checkpoint) error {
-	return backup.Insist(ctx, func() error { return lane.Log{Store: b.store}.VerifyHot(ctx, c) })
+	return damage.Insist(ctx, func() error { return lane.Log{Store: b.store}.VerifyHot(ctx, c) })
 }
 
 // holdProducers is for a lane that could not be given its producers. Any from before the restore
 // may be about to retry a batch that is stored, so the lane refuses them all.
 func (b *builder) holdProducers(l *laneTail) {
-	// Without a transcript no restore has the producers, and they are forgotten as a matter of course.
-	if !b.HadTranscript() || l.Ends == [lane.Slots]record.Offset{} {
+	// Without a catalog log no restore has the producers, and they are forgotten as a matter of course.
+	if !b.HadCatalogLog() || l.Ends == [lane.Slots]record.Offset{} {
 		return
 	}
 	id := b.epoch.Identity()
@@ -145,7 +145,7 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 		return false, nil
 	}
 	var state *lane.State
-	err := backup.Insist(ctx, func() (err error) {
+	err := damage.Insist(ctx, func() (err error) {
 		state, err = lane.Log{Store: b.store}.Restore(ctx, l.Lane, checkpoint, entries)
 		return err
 	})
@@ -163,7 +163,7 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 
 	stale := b.staleSlots(l, state, lost)
 	var base *lane.Checkpoint
-	err = backup.Insist(ctx, func() (err error) {
+	err = damage.Insist(ctx, func() (err error) {
 		base, err = lane.Log{Store: b.store}.ForgetLost(ctx, state, checkpoint, stale, l.Ends, b.epoch.NewName)
 		return err
 	})
@@ -190,11 +190,11 @@ func (b *builder) staleSlots(l *laneTail, state *lane.State, lost [lane.Slots]re
 			// A producer sends a lost batch again, unless it was acknowledged. Then its
 			// next one would be out of order for ever.
 			lostAcknowledged := lost[slot] > 0 && (l.lostCommits || b.cfg.SkipOffsets || b.ackedEarly(tenant.Topic))
-			// Up to level 3 a compactor may fold what no Image has yet. But if the segments of
-			// those events are swept, or Images are damaged, one may have had them.
+			// Up to level 3 a compactor may fold what no log object has yet. But if the segments of
+			// those events are swept, or log objects are damaged, one may have had them.
 			folded := l.given[slot] - l.Ends[slot]
-			lostImages := folded > l.stray[slot] || folded > 0 && len(b.Damaged) > 0
-			if state.Ends[slot] != l.Ends[slot] || lostAcknowledged || lostImages {
+			lostLogObjects := folded > l.stray[slot] || folded > 0 && len(b.Damaged) > 0
+			if state.Ends[slot] != l.Ends[slot] || lostAcknowledged || lostLogObjects {
 				stale |= 1 << slot
 			}
 		}
@@ -207,5 +207,5 @@ func (b *builder) ackedEarly(t *topic.Topic) bool {
 	if b.HadClaims() {
 		return false
 	}
-	return !b.HadTranscript() || !t.Config.AcksAfterTranscript() || b.unawaited(t.ID)
+	return !b.HadCatalogLog() || !t.Config.AcksAfterTranscript() || b.unawaited(t.ID)
 }

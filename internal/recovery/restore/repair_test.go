@@ -12,8 +12,10 @@ import (
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/node/migrate"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -85,7 +87,7 @@ func (w *world) foldA(propose proposer) (files []string) {
 // giveOffsetsOutTwice adds a partition to a after a backup, and again after a restore from that.
 // It returns the files with the later events.
 func (w *world) giveOffsetsOutTwice(propose proposer) (newer []string) {
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	w.growA()
 	w.produceLater(3)
 	w.withHidden(w.foldA(propose), func() { w.restoreFromFile(file) })
@@ -113,7 +115,7 @@ func (w *world) loseForksObject() {
 }
 
 func (w *world) loseForkKeys() {
-	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Delete(backup.ForkKeys)}}))
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Delete(cataloglog.ForkKeys)}}))
 }
 
 // loseForks leaves a restore as the earliest release's, which recorded none.
@@ -198,7 +200,7 @@ func TestAnIndexIsNotRebuiltWithAFileOfAHistoryThatARestoreGaveUp(t *testing.T) 
 }
 
 // A file that the restored table names is gone, as after a merge, and a kept one has its rows.
-func TestKeptFilesMendATableThatHasLostItsIndexToo(t *testing.T) {
+func TestKeptFilesRepairATableThatHasLostItsIndexToo(t *testing.T) {
 	for what, suffixes := range map[string][]string{"the index": {".page"}, "the index and the snapshot": {".page", ".avro"}} {
 		t.Run(what, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -220,7 +222,7 @@ func TestKeptFilesMendATableThatHasLostItsIndexToo(t *testing.T) {
 	}
 }
 
-func TestKeptFilesMendATableThoughTheRestoresForksAreLostToo(t *testing.T) {
+func TestKeptFilesRepairATableThoughTheRestoresForksAreLostToo(t *testing.T) {
 	for _, lose := range []func(*world){(*world).loseForksObject, (*world).loseForkKeys} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t)
@@ -257,7 +259,7 @@ func TestARepairTakesNoRowThatARestoreByAnEarlierReleaseGaveUp(t *testing.T) {
 				w.loseForks()
 				then(w)
 				for range 2 {
-					w.Must(backup.RecordForks(w.ctx, w.Cluster, w.Store))
+					w.Must(migrate.RecordForks(w.ctx, w.Cluster, w.Store))
 				}
 				if _, guessed, err := backup.ReadForks(w.ctx, w.Cluster, w.Store); err != nil || guessed {
 					t.Fatalf("the migration has recorded no fork: %v", err)
@@ -284,7 +286,7 @@ func TestLostStartsAreNotTakenFromAHistoryThatARestoreGaveUp(t *testing.T) {
 			deleter := expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: pages}
 			must(deleter.DeleteRecords(w.ctx, w.a.ID, map[int32]record.Offset{0: offset}))
 		}
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		w.produceLater(3)
 		given := w.foldA(w.Propose)
 		deleteBefore(4)
@@ -304,7 +306,7 @@ func TestLostStartsAreNotTakenFromAHistoryThatARestoreGaveUp(t *testing.T) {
 }
 
 // A merge makes such a file too.
-func TestKeptFilesMendANewerFileWithEventsFromBeforeTheRestore(t *testing.T) {
+func TestKeptFilesRepairANewerFileWithEventsFromBeforeTheRestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.produceLater(2)
@@ -317,8 +319,8 @@ func TestKeptFilesMendANewerFileWithEventsFromBeforeTheRestore(t *testing.T) {
 				w.loseFromA(n.Object)
 			}
 		}
-		if report := w.repairA(); len(report.Lost) > 0 || len(report.Mended) == 0 {
-			t.Errorf("the file is not mended:\n%s", report.Summary())
+		if report := w.repairA(); len(report.Lost) > 0 || len(report.Repaired) == 0 {
+			t.Errorf("the file is not repaired:\n%s", report.Summary())
 		}
 		if after := w.consume(); len(after.lost(t, covered.events)) > 0 {
 			t.Errorf("these are not back: %v", after.lost(t, covered.events))
@@ -328,11 +330,11 @@ func TestKeptFilesMendANewerFileWithEventsFromBeforeTheRestore(t *testing.T) {
 
 // fileWhoseRowsMoveToAnother folds the events of a that wait, and takes a backup. Then their
 // table file gives way to another with the same rows, as in a merge. It returns what the backup covers.
-func (w *world) fileWhoseRowsMoveToAnother() (file *backup.Image, covered stream) {
+func (w *world) fileWhoseRowsMoveToAnother() (file *cataloglog.LogObject, covered stream) {
 	unfolded := w.Table(w.a).Root
 	named := w.Propose(w.a)
 	w.Commit(w.a)
-	file, covered = must(backup.Take(w.ctx, w.Catalog)), w.consume()
+	file, covered = must(cataloglog.Take(w.ctx, w.Catalog)), w.consume()
 
 	must(w.Catalog.Commit(w.ctx, w.Table(w.a).Root.Swap(w.a.ID, unfolded, nil)))
 	w.foldA(w.Propose)
@@ -344,12 +346,12 @@ func (w *world) fileWhoseRowsMoveToAnother() (file *backup.Image, covered stream
 func TestARepairTakesNoRowOfAnEpochThatARestorePassedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		early, known := must(backup.Take(w.ctx, w.Catalog)), w.filesOf(w.a)
+		early, known := must(cataloglog.Take(w.ctx, w.Catalog)), w.filesOf(w.a)
 		w.growA()
 		w.produceLater(3)
 		first := w.foldA(w.proposeTogether)
 		w.fillAPage()
-		late, before := must(backup.Take(w.ctx, w.Catalog)), w.consume()
+		late, before := must(cataloglog.Take(w.ctx, w.Catalog)), w.consume()
 
 		w.deleteSegments() // or their claims would keep the first restore from giving offsets out again
 		w.withHidden(slices.DeleteFunc(w.filesOf(w.a), func(name string) bool { return slices.Contains(known, name) }), func() { w.restoreFromFile(early) })
@@ -366,7 +368,7 @@ func TestARepairTakesNoRowOfAnEpochThatARestorePassedOver(t *testing.T) {
 	})
 }
 
-// foldWithSegments adds events to a and folds them. Their segments stay, and the transcript has their entries.
+// foldWithSegments adds events to a and folds them. Their segments stay, and the catalog log has their entries.
 func (w *world) foldWithSegments(events int) (files []string) {
 	recorder := w.newRecorder()
 	w.Must(recorder.Record(w.ctx))
@@ -378,7 +380,7 @@ func (w *world) foldWithSegments(events int) (files []string) {
 	return files
 }
 
-func TestSegmentsFromBeforeARestoreMendAFile(t *testing.T) {
+func TestSegmentsFromBeforeARestoreRepairAFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		files := w.foldWithSegments(3)
@@ -386,10 +388,10 @@ func TestSegmentsFromBeforeARestoreMendAFile(t *testing.T) {
 		w.restore()
 		w.restore() // a second one must not forget their entries
 		w.Produce(w.b)
-		// A compactor's first seconds, in which it takes a backup and deletes the earlier transcript.
+		// A compactor's first seconds, in which it takes a backup and deletes the earlier catalog log.
 		running, stop := context.WithTimeout(w.ctx, 5*time.Second)
 		defer stop()
-		w.Must(backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Preferred: func() bool { return true }, Logger: quiet}).Run(running))
+		w.Must(cataloglog.NewRecorder(cataloglog.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Preferred: func() bool { return true }, Logger: quiet}).Run(running))
 
 		w.loseFromA(files...)
 		if report := w.repairA(); len(report.Lost) > 0 {
@@ -405,7 +407,7 @@ func TestSegmentsFromBeforeARestoreMendAFile(t *testing.T) {
 	})
 }
 
-// The store hides the transcript and its segments from the restore, which gives their offsets out again.
+// The store hides the catalog log and its segments from the restore, which gives their offsets out again.
 // With the index lost too, no commit time rules the earlier events out.
 func TestARepairTakesNoBlockOfAHistoryThatARestoreGaveUp(t *testing.T) {
 	for name, then := range map[string]func(*world){
@@ -419,10 +421,10 @@ func TestARepairTakesNoBlockOfAHistoryThatARestoreGaveUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t)
-				file := must(backup.Take(w.ctx, w.Catalog))
+				file := must(cataloglog.Take(w.ctx, w.Catalog))
 				w.loseFromA(w.foldWithSegments(3)...)
 				hidden := map[string][]byte{}
-				for _, object := range slices.Concat(w.Store.Objects(backup.Folder), w.Store.Objects(segment.Folder)) {
+				for _, object := range slices.Concat(w.Store.Objects(cataloglog.Folder), w.Store.Objects(segment.Folder)) {
 					hidden[object.Name] = must(w.Store.Get(w.ctx, object.Name, objstore.Whole))
 				}
 				w.deleteSegments()
@@ -448,7 +450,7 @@ func TestARepairTakesNoBlockOfAHistoryThatARestoreGaveUp(t *testing.T) {
 func TestARepairDoesNotCountARestoresHolesAsLostEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		w.Must(w.Store.Delete(w.ctx, w.Produce(w.a)))
 		w.produceLater(2)
 		w.restoreFromFile(file)

@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -38,13 +38,13 @@ type world struct {
 	t        *testing.T
 	ctx      context.Context
 	a, b     *topic.Topic
-	recorder *backup.Recorder
+	recorder *cataloglog.Recorder
 }
 
 var quiet = slog.New(slog.DiscardHandler)
 
-func (w *world) newRecorder() *backup.Recorder {
-	return backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Logger: quiet})
+func (w *world) newRecorder() *cataloglog.Recorder {
+	return cataloglog.NewRecorder(cataloglog.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Logger: quiet})
 }
 
 func newWorld(t *testing.T) *world {
@@ -65,7 +65,7 @@ func (w *world) fold(topics ...*topic.Topic) {
 }
 
 func (w *world) backUp() {
-	_, _, err := backup.Save(w.ctx, w.Cluster, w.Store)
+	_, _, err := cataloglog.Save(w.ctx, w.Cluster, w.Store)
 	w.Must(err)
 }
 
@@ -110,7 +110,7 @@ func TestTheSweepLeavesARootBeforeItDeletes(t *testing.T) {
 		w.wantEvents(w.a, n+1)
 		w.Pass(3)
 		w.Must(pass(w.ctx))
-		if _, tables, _ := must(backup.Find(w.ctx, w.Store, w.Cluster.Identity().ID)).Root.Tables(); tables[w.a.ID].Root.Revision != w.Table(w.a).Root.Revision {
+		if _, tables, _ := must(cataloglog.Find(w.ctx, w.Store, w.Cluster.Identity().ID)).Root.Tables(); tables[w.a.ID].Root.Revision != w.Table(w.a).Root.Revision {
 			t.Errorf("pass %d acted on a commit that no root has", n)
 		}
 	}
@@ -254,10 +254,10 @@ func TestTwoThousandTablesCostOneObjectAndAreRestored(t *testing.T) {
 	for _, changed := range [][]*topic.Topic{topics, topics[:1]} {
 		w.Produce(changed...)
 		w.fold(changed...)
-		before := w.Store.Objects(backup.Folder)
+		before := w.Store.Objects(cataloglog.Folder)
 		w.Must(w.recorder.Record(w.ctx))
-		stored := slices.DeleteFunc(w.Store.Objects(backup.Folder), func(o objstore.Object) bool { return slices.Contains(before, o) })
-		if len(stored) != imagesPerRecord {
+		stored := slices.DeleteFunc(w.Store.Objects(cataloglog.Folder), func(o objstore.Object) bool { return slices.Contains(before, o) })
+		if len(stored) != logObjectsPerRecord {
 			t.Fatalf("%d objects", len(stored))
 		}
 		t.Logf("a root for %d commits has %d bytes", len(changed), stored[len(stored)-1].Size)
@@ -267,10 +267,10 @@ func TestTwoThousandTablesCostOneObjectAndAreRestored(t *testing.T) {
 	w.wantEvents(topics[1999], 1)
 }
 
-// No Image has the last events, so only the catalog that the second restore replaces tells of them.
+// No log object has the last events, so only the catalog that the second restore replaces tells of them.
 func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedLosesNothing(t *testing.T) {
 	w, cat := newWorld(t), catalog.NewMemory()
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	first := must(Run(w.ctx, w.config(cat)))
 
 	var pause sync.Once
@@ -284,14 +284,14 @@ func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedLosesNothing(t *testing.
 		}
 		return do()
 	})
-	w.adopt(cat, must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger, noNodeRuns: true})))
+	w.adopt(cat, must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*cataloglog.LogObject{file}, Logger: w.Logger, noNodeRuns: true})))
 	w.wantEvents(w.a, 2)
 }
 
-// See journal/bug-a-paused-restore-replaces-an-accepted-one.md.
+// See journal/bugs/a-paused-restore-replaces-an-accepted-one.md.
 func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedStopsNoCluster(t *testing.T) {
 	w, cat := newWorld(t), catalog.NewMemory()
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	first := must(Run(w.ctx, w.config(cat)))
 
 	var pause sync.Once
@@ -305,7 +305,7 @@ func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedStopsNoCluster(t *testin
 		}
 		return do()
 	})
-	must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger, noNodeRuns: true}))
+	must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*cataloglog.LogObject{file}, Logger: w.Logger, noNodeRuns: true}))
 
 	w.MoveTo(cat) // as nodes do that are restarted
 	_, commit := w.Upload(w.a)

@@ -24,7 +24,7 @@ func (b *builder) settleStranded(ctx context.Context) error {
 	var unsure [][]*lane.BandEntry // the uncut claims of each band and epoch
 	for band, sequel := range b.sequels {
 		// Without a sign of later commits, the gap is a segment that was still on its way.
-		if !b.mayLackImages() || !sequel.Lost && !b.filesPassEntries(band, filed) {
+		if !b.mayLackLogObjects() || !sequel.Lost && !b.filesPassEntries(band, filed) {
 			continue
 		}
 		for _, ofEpoch := range b.inHistory(sequel.Stranded) {
@@ -151,7 +151,7 @@ func (b *builder) filesPassEntries(band lane.Band, filed map[laneSlot]record.Off
 	return false
 }
 
-// filedBySlot returns where the stray files end, in the partitions that the images know.
+// filedBySlot returns where the stray files end, in the partitions that the log objects know.
 func (b *builder) filedBySlot() map[laneSlot]record.Offset {
 	filed := map[laneSlot]record.Offset{}
 	for id, t := range b.tables {

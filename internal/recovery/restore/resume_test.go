@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/node/migrate"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -350,7 +351,7 @@ func TestASecondRestoreFromAFileKeepsTheTailThoughTheFirstMadeATopicAgain(t *tes
 			late := w.Create("late", 2)
 			w.Produce(late)
 			w.fold(late)
-			newer := must(backup.Take(w.ctx, w.Catalog))
+			newer := must(cataloglog.Take(w.ctx, w.Catalog))
 			w.restoreFromFile(file)
 			w.Produce(w.a, w.b)
 			w.Produce(w.Topics.Current().ByID(late.ID))
@@ -380,7 +381,7 @@ func TestARestoreFromANewerFileKnowsThatAPartitionHasMoved(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const partitions = 2 * lane.Slots
 			w := newWorld(t)
-			older := must(backup.Take(w.ctx, w.Catalog))
+			older := must(cataloglog.Take(w.ctx, w.Catalog))
 			if c.revived {
 				w.Create("idle", 3*lane.Slots) // or the partitions are made again in their own slots
 			}
@@ -389,7 +390,7 @@ func TestARestoreFromANewerFileKnowsThatAPartitionHasMoved(t *testing.T) {
 				w.Produce(w.Topics.Current().ByID(w.a.ID))
 				w.fold(w.Topics.Current().ByID(w.a.ID))
 			}
-			newer := must(backup.Take(w.ctx, w.Catalog))
+			newer := must(cataloglog.Take(w.ctx, w.Catalog))
 
 			w.restoreFromFile(older)
 			var salaries *topic.Topic

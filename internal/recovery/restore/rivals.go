@@ -13,7 +13,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -110,7 +109,7 @@ func (r *rivalry) read(ctx context.Context) error {
 	reads.SetLimit(maxParallel)
 	for _, s := range r.straySegments() {
 		reads.Go(func() error {
-			err := backup.Insist(ctx, func() error { return r.readStray(ctx, s) })
+			err := damage.Insist(ctx, func() error { return r.readStray(ctx, s) })
 			mu.Lock()
 			defer mu.Unlock()
 			r.add(s.blocks)

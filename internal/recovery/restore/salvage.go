@@ -97,7 +97,7 @@ func (b *builder) withholdRecords(_ context.Context, _ lane.ID, _ lane.Slot, bat
 // origin returns the headers that say where a slot's events were sent to.
 func (b *builder) origin(id lane.ID, slot lane.Slot) (headers record.Headers, known bool) {
 	var name, partition []byte
-	for _, tenant := range b.imaged.Tenants(id) {
+	for _, tenant := range b.logged.Tenants(id) {
 		if tenant.Slots().Has(slot) {
 			name = []byte(tenant.Topic.Name)
 			partition = fmt.Append(nil, tenant.FirstPartition+int32(slot-tenant.FirstSlot))

@@ -3,7 +3,7 @@ package restore
 import (
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -11,14 +11,14 @@ import (
 func TestARestoreFromBeforeAnotherSkipsThatOnesSchemaIDs(t *testing.T) {
 	w := newWorld(t)
 	w.Produce(w.a)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 
 	var next []schema.ID
 	for range 2 {
-		w.Must(w.Store.Delete(w.ctx, w.images()...))
+		w.Must(w.Store.Delete(w.ctx, w.logObjects()...))
 		cat := catalog.NewMemory()
 		cfg := w.config(cat)
-		cfg.Backups = []*backup.Image{file}
+		cfg.Backups = []*cataloglog.LogObject{file}
 		w.Must(Accept(w.ctx, cat, w.Store, token(must(Run(w.ctx, cfg)))))
 		_, first, _, err := schema.SkipIDs(must(cat.Read(w.ctx, catalog.Latest, schema.Keys)).Ranges[0], 1, 0)
 		w.Must(err)
@@ -32,7 +32,7 @@ func TestARestoreFromBeforeAnotherSkipsThatOnesSchemaIDs(t *testing.T) {
 func TestARestoreFromBeforeAnImportSkipsItsSchemaIDs(t *testing.T) {
 	const imported = 7_654_321
 	w := newWorld(t)
-	file := must(backup.Take(w.ctx, w.Catalog))
+	file := must(cataloglog.Take(w.ctx, w.Catalog))
 	// This moves the ids on as an import does.
 	reserve, _, last, err := schema.SkipIDs(must(w.Catalog.Read(w.ctx, catalog.Latest, schema.Keys)).Ranges[0], 0, imported)
 	w.Must(err)

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -22,7 +22,7 @@ func TestARestorePastADamagedValueUndoesNoConfirmedChange(t *testing.T) {
 		w := newWorld(t)
 		w.Must(w.Topics.Grow(w.ctx, w.a.ID, 5))
 		w.record()
-		w.spoilInImages(topic.Key("a").Start)
+		w.spoilInLogObjects(topic.Key("a").Start)
 
 		w.restoreDespiteDamage()
 		var verdict error
@@ -33,19 +33,19 @@ func TestARestorePastADamagedValueUndoesNoConfirmedChange(t *testing.T) {
 	})
 }
 
-func TestARestoreWithoutTheNewestImagesUndoesNoConfirmedDenial(t *testing.T) {
+func TestARestoreWithoutTheNewestLogObjectsUndoesNoConfirmedDenial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.Must(w.users().SetPassword(w.ctx, "denied", "denied"))
 		w.Must(w.users().AddACLs(w.ctx, toRead(access.Allow, "denied", "a")))
 		w.record()
-		earlier := w.images()
+		earlier := w.logObjects()
 		w.Must(w.users().AddACLs(w.ctx, toRead(access.Deny, "denied", "a")))
 		w.record()
 		if w.mayRead("denied", "a") {
 			t.Fatal("the denial has no effect")
 		}
-		newest := slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })
+		newest := slices.DeleteFunc(w.logObjects(), func(name string) bool { return slices.Contains(earlier, name) })
 		w.Must(w.Store.Delete(w.ctx, newest...))
 
 		w.restoreDespiteDamage()
@@ -60,7 +60,7 @@ func TestARestoreWithoutTheNewestImagesUndoesNoConfirmedDenial(t *testing.T) {
 func TestATopicThatWasMadeAndDeletedAfterTheFileIsNotMadeAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		brief := w.Create("brief", 1)
 		w.Produce(brief)
 		w.fold(brief)
@@ -101,10 +101,10 @@ func TestNoOneObjectThatIsLostWithTheCatalogUndoesAConfirmedDenial(t *testing.T)
 			w.Must(w.users().SetPassword(w.ctx, "denied", "denied"))
 			w.Must(w.users().AddACLs(w.ctx, toRead(access.Allow, "denied", "a")))
 			w.record()
-			earlier := w.images()
+			earlier := w.logObjects()
 			w.Must(w.users().AddACLs(w.ctx, toRead(access.Deny, "denied", "a")))
 			w.record()
-			newest := slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })
+			newest := slices.DeleteFunc(w.logObjects(), func(name string) bool { return slices.Contains(earlier, name) })
 			w.Must(w.Store.Delete(w.ctx, newest[lost]))
 			more = lost+1 < len(newest)
 
@@ -119,11 +119,11 @@ func TestNoOneObjectThatIsLostWithTheCatalogUndoesAConfirmedDenial(t *testing.T)
 func TestADeletedTopicThatARestoreHasBroughtBackOutlivesTheNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		older := must(backup.Take(w.ctx, w.Catalog))
+		older := must(cataloglog.Take(w.ctx, w.Catalog))
 		late := w.Create("late", 1)
 		w.Produce(late)
 		w.fold(late)
-		newer := must(backup.Take(w.ctx, w.Catalog))
+		newer := must(cataloglog.Take(w.ctx, w.Catalog))
 		w.Must(w.Topics.Delete(w.ctx, late.ID))
 		w.record()
 		w.restoreFromFile(newer)
@@ -139,16 +139,16 @@ func TestADeletedTopicThatARestoreHasBroughtBackOutlivesTheNext(t *testing.T) {
 func TestATopicThatOnlyFilesTellOfComesBackOnlyIfTheOperatorSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		brief := w.Create("brief", 1)
 		w.Produce(brief)
 		w.fold(brief)
 		w.Must(w.Topics.Delete(w.ctx, brief.ID))
-		w.Must(w.Store.Delete(w.ctx, w.images()...))
+		w.Must(w.Store.Delete(w.ctx, w.logObjects()...))
 
 		cat := catalog.NewMemory()
 		cfg := w.config(cat)
-		cfg.Backups = []*backup.Image{file}
+		cfg.Backups = []*cataloglog.LogObject{file}
 		cfg.UnknownTopics = ""
 		if _, err := Run(w.ctx, cfg); !errors.Is(err, ErrUnknownTopics) || !strings.Contains(err.Error(), brief.ID.String()) {
 			t.Fatalf("without a choice, the restore ended with %v", err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -32,7 +33,7 @@ type broker struct {
 	store    *objstore.Faulty
 	topics   *topic.Registry
 	writer   *ingesttest.Node
-	recorder *backup.Recorder
+	recorder *cataloglog.Recorder
 	stop     func()
 }
 
@@ -47,12 +48,12 @@ func startBrokerIn(t *testing.T, network *ingesttest.Network, cat *catalog.Memor
 	b := &broker{catalog: catalog.NewFaulty(cat, seed, catalog.Faults{}), store: objstore.NewFaulty(store, seed)}
 	member := must(cluster.Join(ctx, b.catalog, b.store))
 	b.topics = must(topic.Open(ctx, b.catalog, member, quiet))
-	b.recorder = must(backup.Open(ctx, backup.Config{Catalog: b.catalog, Store: b.store, Cluster: member, BackupEvery: 3 * time.Second, Logger: quiet}))
+	b.recorder = must(backup.Open(ctx, cataloglog.Config{Catalog: b.catalog, Store: b.store, Cluster: member, BackupEvery: 3 * time.Second, Logger: quiet}, backup.Witness{}))
 	reader := read.New(read.Config{Catalog: b.catalog, Store: b.store, Topics: b.topics, Logger: quiet})
 	b.writer = network.Add(ingest.Config{
 		Catalog: b.catalog, Store: b.store, Cluster: member, Topics: b.topics, Tail: reader, Stream: reader,
 		Broker: int32(seed), Now: time.Now, Logger: quiet,
-	}, sequence.Config{Transcript: b.recorder, CheckpointEntries: 8})
+	}, sequence.Config{CatalogLog: b.recorder, CheckpointEntries: 8})
 	b.store.SetFaults(objstore.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 150 * time.Millisecond})
 	var parts sync.WaitGroup
 	parts.Go(func() { reader.Run(ctx) })
@@ -196,11 +197,11 @@ func loseUnderLoad(t *testing.T, seed uint64) {
 	}
 }
 
-// holdTranscript keeps a broker's images from the bucket, and returns how to end that.
-func (b *broker) holdTranscript() (release func()) {
+// holdCatalogLog keeps a broker's log objects from the bucket, and returns how to end that.
+func (b *broker) holdCatalogLog() (release func()) {
 	held := make(chan struct{})
 	b.store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
-		if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, backup.Folder) {
+		if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cataloglog.Folder) {
 			select {
 			case <-held:
 			case <-ctx.Done():
@@ -212,7 +213,7 @@ func (b *broker) holdTranscript() (release func()) {
 	return func() { close(held) }
 }
 
-func TestWhileTheTranscriptStandsStillOnlyWhatARestoreBringsBackIsAcknowledged(t *testing.T) {
+func TestWhileTheCatalogLogStandsStillOnlyWhatARestoreBringsBackIsAcknowledged(t *testing.T) {
 	for _, bundled := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			cat, store, network := catalog.NewMemory(), objstore.NewMemory(), new(ingesttest.Network)
@@ -223,12 +224,12 @@ func TestWhileTheTranscriptStandsStillOnlyWhatARestoreBringsBackIsAcknowledged(t
 			orders := must(first.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
 			second := startBrokerIn(t, network, cat, store, 2)
 			time.Sleep(5 * time.Second)
-			first.holdTranscript()
-			second.holdTranscript()
+			first.holdCatalogLog()
+			second.holdCatalogLog()
 
 			created := must(first.topics.Create(t.Context(), topic.Spec{Name: "created", Partitions: 1}))
 			if _, answer := first.produce(created, 0, 7, 0); answer.Err == nil {
-				t.Fatal("an event is acknowledged, and no image has its topic")
+				t.Fatal("an event is acknowledged, and no log object has its topic")
 			}
 			// The second is a duplicate.
 			acked := map[place]string{}
@@ -249,15 +250,15 @@ func TestWhileTheTranscriptStandsStillOnlyWhatARestoreBringsBackIsAcknowledged(t
 }
 
 // Otherwise it would be created again after a restore, and start at the same offsets.
-func TestANewTopicIsInTheTranscriptBeforeItsFirstAcknowledgement(t *testing.T) {
+func TestANewTopicIsInTheCatalogLogBeforeItsFirstAcknowledgement(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cat, store := catalog.NewMemory(), objstore.NewMemory()
 		b := startBroker(t, cat, store, 1)
 		time.Sleep(2 * time.Second)
-		time.AfterFunc(700*time.Millisecond, b.holdTranscript())
+		time.AfterFunc(700*time.Millisecond, b.holdCatalogLog())
 		_, answer := b.produce(must(b.topics.Create(t.Context(), topic.Spec{Name: "new", Partitions: 1, Config: hasty})), 0, 7, 0)
 		b.catalog.CutOff(true)
-		b.holdTranscript()
+		b.holdCatalogLog()
 		if after := restoreAndConsume(t, store); after.ends[place{topic: "new"}] <= must(answer.Offset, answer.Err) {
 			t.Error(after)
 		}

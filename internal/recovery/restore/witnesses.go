@@ -38,10 +38,10 @@ func (b *builder) readStatements(ctx context.Context) error {
 		return s == nil || s.Era.Epoch() != b.Root.Cluster.Epoch
 	})
 
-	hasNewerImage := func(s *witness.Statement) bool { return s.Image > b.Root.Revision }
-	// A file is given for want of images, and damage that made the restore go back is told already.
-	if !b.mayLackImages() && slices.ContainsFunc(b.statements, hasNewerImage) {
-		b.Damaged = append(b.Damaged, errors.New("a broker knew of newer images than the bucket shows, so CONFIRMED CHANGES MAY BE UNDONE; "+
+	hasNewerLogObject := func(s *witness.Statement) bool { return s.LogObject > b.Root.Revision }
+	// A file is given for want of log objects, and damage that made the restore go back is told already.
+	if !b.mayLackLogObjects() && slices.ContainsFunc(b.statements, hasNewerLogObject) {
+		b.Damaged = append(b.Damaged, errors.New("a broker knew of newer log objects than the bucket shows, so CONFIRMED CHANGES MAY BE UNDONE; "+
 			"if the store may be hiding them, do not accept this, and restore into an empty catalog when it is well"))
 	}
 	return nil
@@ -114,7 +114,7 @@ func (b *builder) boundWitnessed(context.Context) error {
 func (b *builder) passesAllElse(claim *lane.BandEntry) bool {
 	for _, id := range claim.Band.Lanes() {
 		l, ends := b.lanes[id], claim.Ends(id)
-		for _, tenant := range b.imaged.Tenants(id) {
+		for _, tenant := range b.logged.Tenants(id) {
 			for _, slot := range tenant.Partitions() {
 				if ends[slot] > max(l.given[slot], l.Ends[slot]) {
 					return true

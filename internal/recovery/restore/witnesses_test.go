@@ -10,7 +10,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -171,7 +171,7 @@ func TestTheGeneralSkipReusesNoOffsetOfASegmentThatNobodyKnowsOf(t *testing.T) {
 func TestARestoreFromAFileGoesOnFromTheFurthestEndOfAnyEarlierRestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		w.skipEverywhere()
 		before := w.consume()
 
@@ -183,7 +183,7 @@ func TestARestoreFromAFileGoesOnFromTheFurthestEndOfAnyEarlierRestore(t *testing
 func TestARestoreFromAFileKeepsTheEventsThatFollowAnEarlierRestoresHole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		file := must(backup.Take(w.ctx, w.Catalog))
+		file := must(cataloglog.Take(w.ctx, w.Catalog))
 		w.skipEverywhere()
 		name := w.Produce(w.a)
 
@@ -194,18 +194,18 @@ func TestARestoreFromAFileKeepsTheEventsThatFollowAnEarlierRestoresHole(t *testi
 	})
 }
 
-func TestARestoreTellsOfLostImagesThatABrokerKnewOf(t *testing.T) {
+func TestARestoreTellsOfLostLogObjectsThatABrokerKnewOf(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, areLost := range []bool{false, true} {
 			w := newWorld(t)
-			earlier := w.images()
+			earlier := w.logObjects()
 			w.Create("late", 1)
 			w.record()
-			newest := must(backup.Find(w.ctx, w.Store, w.Cluster.Identity().ID)).Root.Revision
+			newest := must(cataloglog.Find(w.ctx, w.Store, w.Cluster.Identity().ID)).Root.Revision
 			era, _ := w.Cluster.CurrentEra()
 			w.Must(witness.Put(w.ctx, w.Store, w.Cluster.NewName(), witness.NewLog().Statement(era, newest)))
 			if areLost {
-				w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })...))
+				w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.logObjects(), func(name string) bool { return slices.Contains(earlier, name) })...))
 			}
 
 			if account := w.restoreDespiteDamage(); strings.Contains(account, "CONFIRMED CHANGES MAY BE UNDONE") != areLost {

@@ -12,7 +12,7 @@ import (
 )
 
 // Prefix is followed by a band, and holds how far it is scrubbed.
-// See docs/formats/scrub.md.
+// See docs/internals/formats/scrub.md.
 const Prefix = "scrub/"
 
 var progressFormat = envelope.Format{Tag: "SB", Version: 1}

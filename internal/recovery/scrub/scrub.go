@@ -1,6 +1,6 @@
 // Package scrub reads stored objects back at a bounded rate, so that damage is
 // found before a reader needs the data, and if possible while the objects from
-// which it can be mended still exist. It mends nothing itself but hole maps.
+// which it can be repaired still exist. It repairs nothing itself but hole maps.
 //
 // A compactor scrubs the bands that it owns. Each band has two passes. The quick
 // one reads the lanes' checkpoints and unfolded blocks, and the indexes, and

@@ -13,8 +13,8 @@ const (
 	// hashers is how many passwords are hashed at once, and so how many cores
 	// wrong ones can take.
 	hashers = 1
-	// loginPatience bounds a login's wait for the catalog, and then for a hasher.
-	loginPatience = 4 * time.Second
+	// loginTimeout bounds a login's wait for the catalog, and then for a hasher.
+	loginTimeout = 4 * time.Second
 	// refusalDelay slows a client that tries one wrong password after another.
 	refusalDelay = 100 * time.Millisecond
 	// MaxPasswordBytes bounds a password that is sent as it is.
@@ -43,7 +43,7 @@ func (p passwords) remembers(user string, c Credential, password string) bool {
 }
 
 func (p passwords) check(ctx context.Context, user string, c Credential, password string) error {
-	ctx, cancel := context.WithTimeout(ctx, loginPatience)
+	ctx, cancel := context.WithTimeout(ctx, loginTimeout)
 	defer cancel()
 	select {
 	case p.hashing <- struct{}{}:
@@ -83,7 +83,7 @@ func (r *Registry) Login(ctx context.Context, user, password, remote string) (*S
 // confirm comes before any refusal. Clients give up for good when they are
 // refused, so a password that was just set through another node must be found.
 func (r *Registry) confirm(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, loginPatience)
+	ctx, cancel := context.WithTimeout(ctx, loginTimeout)
 	defer cancel()
 	return r.Sync(ctx) == nil
 }
@@ -137,7 +137,7 @@ func (s *Set) passwordCredential(user string) Credential {
 	return s.decoy(user, SHA256)
 }
 
-// decoy stands in for a credential that does not exist, so that a stranger's
+// decoy stands in for a credential that does not exist, so that an unauthenticated client's
 // login looks the same, and takes as long, as one with a wrong password.
 func (s *Set) decoy(user string, m Mechanism) Credential {
 	key := m.sign([]byte(rand.Text()), "")

@@ -1,7 +1,7 @@
 // Package access keeps a cluster's users and ACLs, and decides who may do what.
 //
 // A caller logs in and gets a Session. Before each request the Session gives
-// the caller's Rights as they are now, without I/O. A Warrant asks for them
+// the caller's Rights as they are now, without I/O. CheckedPermissions ask for them
 // again before the request commits or answers.
 //
 // A nil *Registry is an open cluster: Secured is false, and every login gives a
@@ -10,7 +10,7 @@
 // Invariant: no Session gives Rights that the catalog had withdrawn more than
 // Lease ago. A node that cannot tell says ErrStale, which is neither yes nor no.
 //
-// See docs/operate/security.md and docs/formats/access.md.
+// See docs/operate/security.md and docs/internals/formats/access.md.
 package access
 
 import (

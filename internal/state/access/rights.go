@@ -13,9 +13,9 @@ type Rights struct {
 	super bool
 	acls  []ACL // those for this user and host
 
-	// A Warrant's Rights are a copy of its Session's, and tell it what they allow.
-	warrant *Warrant
-	source  *Rights
+	// The Rights of CheckedPermissions are a copy of their Session's, and tell them what they allow.
+	permissions *CheckedPermissions
+	source      *Rights
 }
 
 // everything is the Rights of every caller of an open cluster.
@@ -24,7 +24,7 @@ var everything = &Rights{super: true}
 // Super reports whether ACLs do not apply: to a super user, or in an open cluster.
 func (r *Rights) Super() bool { return r.super }
 
-// Unnoted returns the same Rights, but ones that tell no Warrant what they allow.
+// Unnoted returns the same Rights, but ones that tell no CheckedPermissions what they allow.
 func (r *Rights) Unnoted() *Rights { return cmp.Or(r.source, r) }
 
 // Allows reports whether some ACL allows op on a resource, and none denies it.
@@ -32,7 +32,7 @@ func (r *Rights) Allows(op Operation, on Resource) bool {
 	return r.rely(use{op: op, kind: on.Kind, name: on.Name})
 }
 
-// AllowsEither is for what one of two rights is enough for. A Warrant then holds for as long as the user has any of them.
+// AllowsEither is for what one of two rights is enough for. CheckedPermissions then hold for as long as the user has any of them.
 func (r *Rights) AllowsEither(op Operation, on Resource, otherOp Operation, other Resource) bool {
 	return r.rely(use{op: op, kind: on.Kind, name: on.Name, or: &use{op: otherOp, kind: other.Kind, name: other.Name}})
 }
@@ -43,15 +43,15 @@ func (r *Rights) AllowsCreating(topic string) bool {
 	return r.rely(use{op: Create, kind: TopicKind, name: topic, or: onCluster, denialIsFinal: true})
 }
 
-// rely is has, and tells the Warrant of a "yes".
+// rely is has, and tells the CheckedPermissions of a "yes".
 func (r *Rights) rely(u use) bool {
 	allowed := r.has(u)
 	switch {
-	case r.super || r.warrant == nil:
+	case r.super || r.permissions == nil:
 	case allowed:
-		r.warrant.note(u)
+		r.permissions.note(u)
 	default:
-		r.warrant.refused.Store(true)
+		r.permissions.refused.Store(true)
 	}
 	return allowed
 }

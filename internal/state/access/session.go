@@ -65,7 +65,7 @@ func (s *Session) Rights() (*Rights, error) {
 	return v.rights, nil
 }
 
-// confirmLimit outlasts an election in the catalog, and no client's patience.
+// confirmLimit outlasts an election in the catalog, and no client's timeout.
 const confirmLimit = 5 * time.Second
 
 // confirmedRights is Rights after a look at the catalog.

@@ -18,13 +18,15 @@
 // Nothing is covered across generations, or beyond a chain's life. So the sweep, which deletes only below
 // the horizon, takes away no cover from a segment that could still be committed. It never deletes a fence.
 //
-// Notes of commits and images of keys have chains too, with revisions for generations. See keys.go and images.go.
+// Offset records and log objects of keys have chains too, with revisions for generations. See keys.go and logobjects.go.
 //
 // test/model checks these rules. See journal/chains.md for the simpler ones that fail.
 package chain
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"path"
 	"regexp"
@@ -81,11 +83,11 @@ func segmentName(token uint64, p place, late bool) string {
 
 var segmentPattern = regexp.MustCompile(`^` + segment.Folder + `[0-9a-f]/g([0-9a-f]{8})-([0-9a-f]{16})-([0-9a-f]{1,15})(?:-late)?\.[0-7]$`)
 
-// parseSegment takes the name of any copy, and that of a note too. It fails for one that belongs to no chain.
+// parseSegment takes the name of any copy, and that of an offset record too. It fails for one that belongs to no chain.
 func parseSegment(object string) (token uint64, _ place, ok bool) {
 	match := segmentPattern.FindStringSubmatch(object)
 	if match == nil {
-		match = notePattern.FindStringSubmatch(object)
+		match = recordPattern.FindStringSubmatch(object)
 	}
 	if match == nil {
 		return 0, place{}, false
@@ -140,11 +142,11 @@ func parseLink(object string) (_ linkName, ok bool) {
 
 // A link names segments that no earlier one covers.
 type link struct {
-	// Generation is at least that of each of its segments and images, and of the link before.
-	Generation uint64   `json:"generation"`
-	Segments   []place  `json:"segments"`
-	Images     []*image `json:"images,omitempty"`
-	Stored     *summary `json:"stored,omitempty"`
+	// Generation is at least that of each of its segments and log objects, and of the link before.
+	Generation uint64       `json:"generation"`
+	Segments   []place      `json:"segments"`
+	LogObjects []*logObject `json:"images,omitempty"`
+	Stored     *summary     `json:"stored,omitempty"`
 }
 
 var linkFormat = envelope.Format{Tag: "LK", Version: 1}
@@ -168,5 +170,17 @@ func IsFence(object objstore.Object) bool {
 	}
 	_, _, isNumbered := parseSegment(object.Name)
 	folder := path.Dir(object.Name) + "/"
-	return isNumbered || folder == Folder || folder == keysFolder || folder == ImageFolder
+	return isNumbered || folder == Folder || folder == keysFolder || folder == LogObjectFolder
+}
+
+// Exists asks by name for an object that a listing lacks. It returns nil if that is there, and objstore.ErrNotFound if not.
+//
+// A restore also fences the names of objects that are lost, so a name that is taken proves nothing. As in IsFence the
+// size tells: Exists reads one byte more than a fence has. What damage has left that short counts as missing too.
+func Exists(ctx context.Context, store objstore.Store, name string) error {
+	_, err := store.Get(ctx, name, objstore.Range{Length: int64(len(fence)) + 1})
+	if errors.Is(err, objstore.ErrRange) {
+		return fmt.Errorf("%s is only a fence, or as short as one: %w", name, objstore.ErrNotFound)
+	}
+	return err
 }

@@ -1,8 +1,8 @@
 package chain
 
-// A note of commits is needed until the transcript has its revision, whatever the generations do. So in a chain
-// of keys a ceiling on the revision takes the generation's place, and the transcript takes the horizon's.
-// All rules are the same. A note follows its commit, so the commit has nothing to compare.
+// An offset record is needed until the catalog log has its revision, whatever the generations do. So in a chain
+// of keys a ceiling on the revision takes the generation's place, and the catalog log takes the horizon's.
+// All rules are the same. An offset record follows its commit, so the commit has nothing to compare.
 
 import (
 	"fmt"
@@ -15,15 +15,15 @@ import (
 )
 
 const (
-	// NoteFolder holds the notes of commits.
-	NoteFolder = "offsets/"
+	// OffsetRecordFolder holds the offset records.
+	OffsetRecordFolder = "offsets/"
 	// keysFolder sorts after the links of segments, so any listing of those has it too.
 	keysFolder = Folder + "keys/"
 
 	// keysLife is life in revisions, and as much a part of the stored format.
 	keysLife = 1 << 22
 
-	// runTime is how long a ceiling should last. Each new one costs a link, and none of its notes can be deleted until it is passed.
+	// runTime is how long a ceiling should last. Each new one costs a link, and none of its offset records can be deleted until it is passed.
 	runTime = 5 * time.Second
 	// maxGrowth keeps a short burst from setting a ceiling that takes long to pass.
 	maxGrowth = 8
@@ -35,7 +35,7 @@ type Kind struct {
 	epoch  uint16
 }
 
-// Keys returns the Kind for notes of commits and images of keys. Each epoch has its own, since a restore begins the revisions again.
+// Keys returns the Kind for offset records and log objects of keys. Each epoch has its own, since a restore begins the revisions again.
 func Keys(epoch uint16) Kind { return Kind{ofKeys: true, epoch: epoch} }
 
 func (k Kind) life() uint64 {
@@ -48,18 +48,18 @@ func (k Kind) life() uint64 {
 // names returns all that a place may be stored under.
 func (k Kind) names(token uint64, p place) []string {
 	if k.ofKeys {
-		return segment.CopyNames(k.noteName(token, p))
+		return segment.CopyNames(k.recordName(token, p))
 	}
 	return slices.Concat(segment.CopyNames(segmentName(token, p, false)), segment.CopyNames(segmentName(token, p, true)))
 }
 
-// noteName returns the name of copy 0.
-func (k Kind) noteName(token uint64, p place) string {
-	return objstore.Spread(NoteFolder, fmt.Sprintf("%04x-%016x-%016x-%x.0", k.epoch, p.Generation, token, p.Number))
+// recordName returns the name of copy 0.
+func (k Kind) recordName(token uint64, p place) string {
+	return objstore.Spread(OffsetRecordFolder, fmt.Sprintf("%04x-%016x-%016x-%x.0", k.epoch, p.Generation, token, p.Number))
 }
 
-// notePattern has the groups of segmentPattern.
-var notePattern = regexp.MustCompile(`^` + NoteFolder + `[0-9a-f]/[0-9a-f]{4}-([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{1,15})\.[0-7]$`)
+// recordPattern has the groups of segmentPattern.
+var recordPattern = regexp.MustCompile(`^` + OffsetRecordFolder + `[0-9a-f]/[0-9a-f]{4}-([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{1,15})\.[0-7]$`)
 
 // keysName returns the name of copy 0.
 func (n linkName) keysName() string {
@@ -77,7 +77,7 @@ func parseKeysLink(object string) (_ linkName, ok bool) {
 	return linkName{chain: id, number: parseHex(match[4]), after: parseHex(match[5])}, true
 }
 
-// A run is the notes that have one ceiling.
+// A run is the offset records that have one ceiling.
 type run struct {
 	began time.Time // zero before the first
 	first uint64    // the revision at that time
@@ -92,23 +92,23 @@ func (r run) headroom(revision uint64) uint64 {
 	return uint64(float64(revision-r.first) * float64(runTime) / float64(lasted))
 }
 
-// NoteName returns that of copy 0 of a new note for Put. None of its commits is above revision.
-func (w *Writer) NoteName(revision uint64) string {
+// OffsetRecordName returns that of copy 0 of a new offset record for Put. None of its commits is above revision.
+func (w *Writer) OffsetRecordName(revision uint64) string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s := w.living(revision)
 
-	// If the cluster has slowed down, notes would pile up under the ceiling.
+	// If the cluster has slowed down, offset records would pile up under the ceiling.
 	mayKeep := s.last.Number > 0 && revision <= s.last.Generation && time.Since(w.run.began) < 2*runTime
 	if !mayKeep {
 		s.last.Generation = min(revision+w.run.headroom(revision), s.id.lastGeneration())
 		w.run = run{began: time.Now(), first: revision}
 	}
 	s.last.Number++
-	return w.cfg.Kind.noteName(s.id.token, s.last)
+	return w.cfg.Kind.recordName(s.id.token, s.last)
 }
 
-// SpentKeys is Spent for chains of Keys, once the transcript of an epoch has a revision. No link of an earlier epoch is needed.
+// SpentKeys is Spent for chains of Keys, once the catalog log of an epoch has a revision. No link of an earlier epoch is needed.
 func SpentKeys(listed []objstore.Object, epoch uint16, through uint64) []string {
 	spent := Keys(epoch).spent(listed, through+1)
 	for _, object := range listed {

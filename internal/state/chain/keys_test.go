@@ -24,7 +24,7 @@ const sceneEpoch = 3
 type keysScene struct {
 	*scene
 	revision atomic.Uint64
-	through  uint64 // of the transcript
+	through  uint64 // of the catalog log
 }
 
 func newKeysScene(t *testing.T, seed uint64) *keysScene {
@@ -34,13 +34,13 @@ func newKeysScene(t *testing.T, seed uint64) *keysScene {
 	return s
 }
 
-func (s *keysScene) note() { must(0, s.putCopy(s.NoteName(s.revision.Add(1)), 0)) }
+func (s *keysScene) note() { must(0, s.putCopy(s.OffsetRecordName(s.revision.Add(1)), 0)) }
 
-// sweep deletes all that the real one may, once the transcript has caught up to some revisions.
+// sweep deletes all that the real one may, once the catalog log has caught up to some revisions.
 func (s *keysScene) sweep(behind uint64) {
 	s.through = max(s.through, s.revision.Load()-behind)
 	doomed := SpentKeys(s.bucket.Objects(Folder), sceneEpoch, s.through)
-	for _, object := range s.bucket.Objects(NoteFolder) {
+	for _, object := range s.bucket.Objects(OffsetRecordFolder) {
 		if _, p, _ := parseSegment(object.Name); p.Generation <= s.through && !IsFence(object) {
 			doomed = append(doomed, object.Name)
 		}
@@ -48,14 +48,14 @@ func (s *keysScene) sweep(behind uint64) {
 	must(0, s.bucket.Delete(s.t.Context(), doomed...))
 }
 
-// restore returns the notes that a restore would have, by the names of their first copies.
+// restore returns the offset records that a restore would have, by the names of their first copies.
 func (s *keysScene) restore() map[string]bool {
 	s.restored.Store(true)
 	must(Walk{Store: s.bucket, Kind: Keys(sceneEpoch), Listed: s.bucket.Objects("")}.Fence(s.t.Context()))
-	return firstNotes(s.bucket.Objects(NoteFolder))
+	return firstRecords(s.bucket.Objects(OffsetRecordFolder))
 }
 
-func firstNotes(objects []objstore.Object) map[string]bool {
+func firstRecords(objects []objstore.Object) map[string]bool {
 	names := map[string]bool{}
 	for _, object := range objects {
 		if !IsFence(object) {
@@ -65,7 +65,7 @@ func firstNotes(objects []objstore.Object) map[string]bool {
 	return names
 }
 
-func TestAChainCostsANoteNoTimeAndFewLinks(t *testing.T) {
+func TestAChainCostsAnOffsetRecordNoTimeAndFewLinks(t *testing.T) {
 	for _, revisionsPerNote := range []uint64{1, 500} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newKeysScene(t, 1)
@@ -77,7 +77,7 @@ func TestAChainCostsANoteNoTimeAndFewLinks(t *testing.T) {
 				began := time.Now()
 				s.note()
 				if took := time.Since(began); took != storeTakes {
-					t.Fatalf("a note took %v", took)
+					t.Fatalf("an offset record took %v", took)
 				}
 				time.Sleep(storeTakes)
 			}
@@ -93,8 +93,8 @@ func TestAChainCostsANoteNoTimeAndFewLinks(t *testing.T) {
 			}
 			s.sweep(0)
 			// Two runs have ceilings that were guessed from the faster time, and one is under way. Each lasts ten seconds at most.
-			if left := len(s.bucket.Objects(NoteFolder)); left > 3*100 {
-				t.Errorf("the sweep leaves %d notes", left)
+			if left := len(s.bucket.Objects(OffsetRecordFolder)); left > 3*100 {
+				t.Errorf("the sweep leaves %d offset records", left)
 			}
 			s.revision.Add(keysLife)
 			s.sweep(0)
@@ -105,7 +105,7 @@ func TestAChainCostsANoteNoTimeAndFewLinks(t *testing.T) {
 	}
 }
 
-func TestNoNoteCountsAfterARestore(t *testing.T) {
+func TestNoOffsetRecordCountsAfterARestore(t *testing.T) {
 	for name, before := range map[string]func(*keysScene){
 		"a new writer":   func(*keysScene) {},
 		"a spare":        func(s *keysScene) { must(0, s.Renew(t.Context())) },
@@ -119,12 +119,12 @@ func TestNoNoteCountsAfterARestore(t *testing.T) {
 					s := newKeysScene(t, 1)
 					before(s)
 					for range skipped {
-						s.NoteName(s.revision.Add(1))
+						s.OffsetRecordName(s.revision.Add(1))
 					}
 					s.restore()
 					// The restored cluster deletes what the old one has left.
 					must(0, s.bucket.Delete(t.Context(), SpentKeys(s.bucket.Objects(Folder), sceneEpoch+1, 0)...))
-					next := s.NoteName(s.revision.Add(1))
+					next := s.OffsetRecordName(s.revision.Add(1))
 					if err := s.putCopy(next, number); !errors.Is(err, ErrFenced) && !errors.Is(err, errRestored) {
 						t.Fatalf("copy %d of %s got %v", number, next, err)
 					}
@@ -134,7 +134,7 @@ func TestNoNoteCountsAfterARestore(t *testing.T) {
 	}
 }
 
-// load stores notes under all faults, and calls meanwhile at some moment. It returns those that counted, and that the transcript lacks.
+// load stores offset records under all faults, and calls meanwhile at some moment. It returns those that counted, and that the catalog log lacks.
 func (s *keysScene) load(random *rand.Rand, meanwhile func(counted []string)) []string {
 	s.link.SetFaults(objstore.Faults{FailBefore: 0.1, FailAfter: 0.1, LandLate: 0.1, MaxDelay: time.Second, MaxLate: 5 * time.Second})
 	var mu sync.Mutex
@@ -155,7 +155,7 @@ func (s *keysScene) load(random *rand.Rand, meanwhile func(counted []string)) []
 	for i := range 100 {
 		// Commits reach the writer out of order.
 		revision := s.revision.Add(1+random.Uint64N(50)) - random.Uint64N(30)
-		name, number := s.NoteName(revision), uint8(random.IntN(segment.Copies))
+		name, number := s.OffsetRecordName(revision), uint8(random.IntN(segment.Copies))
 		puts.Go(func() {
 			if s.putCopy(name, number) == nil {
 				mu.Lock()
@@ -174,7 +174,7 @@ func (s *keysScene) load(random *rand.Rand, meanwhile func(counted []string)) []
 	return soFar()
 }
 
-func TestARestoreHasEveryNoteThatCountsUnderAllFaults(t *testing.T) {
+func TestARestoreHasEveryOffsetRecordThatCountsUnderAllFaults(t *testing.T) {
 	total := 0
 	for seed := range uint64(100) {
 		synctest.Test(t, func(t *testing.T) {
@@ -189,11 +189,11 @@ func TestARestoreHasEveryNoteThatCountsUnderAllFaults(t *testing.T) {
 		})
 	}
 	if total < 500 {
-		t.Errorf("only %d notes counted", total)
+		t.Errorf("only %d offset records counted", total)
 	}
 }
 
-func TestARestoreHasEveryImageThatCountsUnderAllFaults(t *testing.T) {
+func TestARestoreHasEveryLogObjectThatCountsUnderAllFaults(t *testing.T) {
 	var total atomic.Int64
 	for seed := range uint64(100) {
 		synctest.Test(t, func(t *testing.T) {
@@ -205,11 +205,11 @@ func TestARestoreHasEveryImageThatCountsUnderAllFaults(t *testing.T) {
 			var restored []objstore.Object
 			for i := range 30 {
 				revision := s.revision.Add(1)
-				names := []string{fmt.Sprint(ImageFolder, revision), fmt.Sprint(ImageFolder, revision, "_1")}
+				names := []string{fmt.Sprint(LogObjectFolder, revision), fmt.Sprint(LogObjectFolder, revision, "_1")}
 				chosen := names[random.IntN(2)]
 				puts.Go(func() {
 					create := func(ctx context.Context) error { return objstore.Create(ctx, s.link, chosen, []byte("some changes")) }
-					if s.PutImage(t.Context(), revision, names, create) == nil {
+					if s.PutLogObject(t.Context(), revision, names, create) == nil {
 						counted.Store(chosen, revision)
 					}
 				})
@@ -218,7 +218,7 @@ func TestARestoreHasEveryImageThatCountsUnderAllFaults(t *testing.T) {
 					s.sweep(5)
 				} else if i == 20 {
 					s.restore()
-					restored = slices.DeleteFunc(s.bucket.Objects(ImageFolder), IsFence)
+					restored = slices.DeleteFunc(s.bucket.Objects(LogObjectFolder), IsFence)
 				}
 			}
 			puts.Wait()
@@ -231,7 +231,7 @@ func TestARestoreHasEveryImageThatCountsUnderAllFaults(t *testing.T) {
 		})
 	}
 	if total.Load() < 500 {
-		t.Errorf("only %d images counted", total.Load())
+		t.Errorf("only %d log objects counted", total.Load())
 	}
 }
 
@@ -247,14 +247,14 @@ func (s *keysScene) search(ctx context.Context) Found {
 	return must(Walk{Store: s.bucket, Kind: Keys(sceneEpoch), Listed: []objstore.Object{oldest}}.Search(ctx))
 }
 
-func TestASearchFindsEveryNoteThatCountsFromOneLink(t *testing.T) {
+func TestASearchFindsEveryOffsetRecordThatCountsFromOneLink(t *testing.T) {
 	for seed := range uint64(100) {
 		synctest.Test(t, func(t *testing.T) {
 			s := newKeysScene(t, seed)
 			must(0, s.Renew(t.Context()))
 			s.load(rand.New(rand.NewPCG(seed, 0)), func(counted []string) {
 				s.sweep(1000)
-				found := firstNotes(s.search(t.Context()).Segments)
+				found := firstRecords(s.search(t.Context()).Segments)
 				for _, name := range counted {
 					if _, p, _ := parseSegment(name); !found[name] && p.Generation > s.through {
 						t.Errorf("seed %d: %s counts, and is not found", seed, name)
@@ -268,10 +268,10 @@ func TestASearchFindsEveryNoteThatCountsFromOneLink(t *testing.T) {
 func TestTheStoredFormsOfKeysNeverChange(t *testing.T) {
 	own := link{Generation: 0x2b, Segments: []place{{Generation: 0x2a, Number: 7}}}
 	names := []string{
-		Keys(sceneEpoch).noteName(0xabc, own.Segments[0]),
+		Keys(sceneEpoch).recordName(0xabc, own.Segments[0]),
 		identity{kind: Keys(sceneEpoch), birth: 0x20, token: 0xabc}.firstLink().next(own).copies()[7],
 	}
-	own.Images = []*image{{Revision: 0x2b, Names: []string{ImageFolder + "a", ImageFolder + "b"}}}
+	own.LogObjects = []*logObject{{Revision: 0x2b, Names: []string{LogObjectFolder + "a", LogObjectFolder + "b"}}}
 	golden.Equal(t, "keys-link.golden", linkFormat.Marshal(own))
 	golden.Equal(t, "keys-names.golden", []byte(strings.Join(names, "\n")+"\n"))
 }

@@ -28,7 +28,7 @@ const (
 type Walk struct {
 	Store objstore.Store
 	Kind  Kind
-	// From is a generation below which no commit can newly name a segment, or a revision below which no note is needed.
+	// From is a generation below which no commit can newly name a segment, or a revision below which no offset record is needed.
 	From uint64
 	// Listed has at least the objects of Folder, and the segments from From on. It may have some twice.
 	Listed []objstore.Object
@@ -36,10 +36,10 @@ type Walk struct {
 
 // Found is the outcome of a Walk.
 type Found struct {
-	// Segments are those that were not listed, or else the notes.
+	// Segments are those that were not listed, or else the offset records.
 	Segments []objstore.Object
-	// Images are those that were not listed. Only Fence looks for them.
-	Images []objstore.Object
+	// LogObjects are those that were not listed. Only Fence looks for them.
+	LogObjects []objstore.Object
 	// Unreadable has an error for each link of which no copy is sound. Its chain may go on unseen.
 	Unreadable []error
 
@@ -65,7 +65,7 @@ func (w Walk) Fence(ctx context.Context) (Found, error) {
 			return fence, err
 		}
 		data, err := w.Store.Get(ctx, name, objstore.Whole)
-		// A restore asks again for a note or an image that the store hides, and in the end can do without it.
+		// A restore asks again for an offset record or a log object that the store hides, and in the end can do without it.
 		if errors.Is(err, objstore.ErrNotFound) && w.Kind.ofKeys && !strings.HasPrefix(name, Folder) {
 			return nil, nil
 		}
@@ -78,7 +78,7 @@ func (w Walk) Fence(ctx context.Context) (Found, error) {
 	if err := r.run(ctx); err != nil {
 		return Found{}, err
 	}
-	err := r.followImages(objstore.Foreground(ctx), r.images)
+	err := r.followLogObjects(objstore.Foreground(ctx), r.logObjects)
 	return r.found, err
 }
 
@@ -93,9 +93,9 @@ type walker struct {
 	fenced   map[string]bool // the listed fences
 	stored   map[string]bool // all else that is listed
 
-	mu     sync.Mutex
-	found  Found
-	images []*image // that the links have
+	mu         sync.Mutex
+	found      Found
+	logObjects []*logObject // that the links have
 }
 
 // A listing is what was listed of one chain.
@@ -230,7 +230,7 @@ func (r *walker) followLink(ctx context.Context, l *listing, name linkName, copi
 		}
 		linked = append(linked, content.Segments...)
 		r.mu.Lock()
-		r.images = append(r.images, content.Images...)
+		r.logObjects = append(r.logObjects, content.LogObjects...)
 		if content.Stored != nil {
 			r.found.summaries[name.chain.token] = append(r.found.summaries[name.chain.token], content.Stored)
 		}

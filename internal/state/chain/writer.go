@@ -45,7 +45,7 @@ type Writer struct {
 	mu sync.Mutex
 	// previous is kept for the PUTs that are under way when a chain is replaced. Either may be nil.
 	current, previous *sequence
-	run               run            // of notes
+	run               run            // of offset records
 	aheadDue          chan *sequence // nil unless LinkAhead runs
 }
 
@@ -60,10 +60,10 @@ type sequence struct {
 
 	nextLink linkName
 	// pending is the link under that name. It never changes, since an attempt that failed may have stored it.
-	pending      *link
-	wanted       []place  // for the link after that
-	wantedImages []*image // likewise
-	stored       *summary // likewise, or nil
+	pending          *link
+	wanted           []place      // for the link after that
+	wantedLogObjects []*logObject // likewise
+	stored           *summary     // likewise, or nil
 
 	changed chan struct{} // closed when there are new anchors
 }
@@ -247,8 +247,8 @@ func (w *Writer) linkUntil(ctx context.Context, s *sequence, done func() bool) e
 
 		s.nextLink = name.next(content)
 		s.pending = nil
-		for _, im := range content.Images {
-			im.linked = true
+		for _, obj := range content.LogObjects {
+			obj.linked = true
 		}
 		s.addAnchors(content.Segments...)
 	}
@@ -256,7 +256,7 @@ func (w *Writer) linkUntil(ctx context.Context, s *sequence, done func() bool) e
 }
 
 func (w *Writer) storeLink(ctx context.Context, name linkName, content link) error {
-	// Segments wait for it, so it gets a twin.
+	// Segments wait for it, so it is hedged at once.
 	if _, err := objstore.CreateAny(objstore.Urgent(ctx), w.cfg.Store, name.copies(), linkFormat.Marshal(content)); err != nil {
 		return fencedIfTaken(err)
 	}
@@ -298,15 +298,15 @@ func (s *sequence) coverOrWant(q place) bool {
 // draftLink returns the content of the next link, which is fixed from then on.
 func (s *sequence) draftLink() link {
 	if s.pending == nil {
-		s.pending = &link{Generation: s.nextLink.after, Segments: s.wanted, Images: s.wantedImages, Stored: s.stored}
+		s.pending = &link{Generation: s.nextLink.after, Segments: s.wanted, LogObjects: s.wantedLogObjects, Stored: s.stored}
 		for _, p := range s.wanted {
 			s.pending.Generation = max(s.pending.Generation, p.Generation)
 		}
-		for _, im := range s.wantedImages {
-			s.pending.Generation = max(s.pending.Generation, im.Revision)
+		for _, obj := range s.wantedLogObjects {
+			s.pending.Generation = max(s.pending.Generation, obj.Revision)
 		}
 		s.wanted = nil
-		s.wantedImages = nil
+		s.wantedLogObjects = nil
 		s.stored = nil
 	}
 	return *s.pending

@@ -1,5 +1,5 @@
 // Package changelist records which keys each change to a mirrored range wrote, so that
-// a catalog.Mirror reads those and not the whole range. See docs/formats/topic.md.
+// a catalog.Mirror reads those and not the whole range. See docs/internals/formats/topic.md.
 //
 // A list is stored under the revision of the sentinel that its change replaced, and gets the
 // revision of the new one. So lists form a chain, and a change that left none shows as a gap.

@@ -1,4 +1,4 @@
-// Package claims finds, in the trailers of segments, the entries that follow what a catalog or an image has.
+// Package claims finds, in the trailers of segments, the entries that follow what a catalog or a log object has.
 //
 // An entry with events is committed only after it is in the bucket, as a claim. But not every claim there
 // was committed: its term may have been cut short. Three things tell those apart:

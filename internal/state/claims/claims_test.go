@@ -152,7 +152,7 @@ func TestNoBlocksBelowTheHorizonAreAdopted(t *testing.T) {
 	b.want(opener, &Sequel{End: 1, Stranded: entries(late)})
 }
 
-// A catalog that was put back gives out the same terms again.
+// A catalog that was rolled back gives out the same terms again.
 func TestClaimsOfOtherErasAreNotAdopted(t *testing.T) {
 	b, opener := newBucket(t)
 	b.era = era - 1

@@ -17,7 +17,7 @@ import (
 // joins them in three ways only:
 //
 //   - It is the first, in a cluster that is new, just restored, or just upgraded.
-//   - A running node has made a mark, and that has appeared at the address. See knock.go.
+//   - A running node has made a mark, and that has appeared at the address. See markrequest.go.
 //   - An operator has moved the cluster there, which replaces all others. See move.go.
 const (
 	addressesKey = prefix + "addresses"
@@ -33,11 +33,11 @@ var addressesFormat = envelope.Format{Tag: "AD", Version: 1}
 
 // ErrUnknownAddress means that the bucket may be a copy. It ends when a node runs on this
 // very bucket under an address that is known, or when the cluster is moved here.
-var ErrUnknownAddress = errors.New("this may be a copy of the cluster's bucket, and no running node vouches for it; " +
+var ErrUnknownAddress = errors.New("this may be a copy of the cluster's bucket, and no running node confirms it; " +
 	"to use it from now on, even if only its address is new, stop all nodes, finish any copy, " +
 	"and run `tarn move` with this --s3-endpoint and --s3-bucket (see docs/operate/object-store.md)")
 
-// decodeAddresses returns none for a damaged value, so that it vouches for no bucket.
+// decodeAddresses returns none for a damaged value, so that it confirms no bucket.
 func decodeAddresses(item catalog.Item) (addresses []string) {
 	if addressesFormat.Unmarshal(item.Value, &addresses) != nil {
 		return nil
@@ -64,15 +64,15 @@ func (c *Cluster) VerifyAddress(ctx context.Context) error {
 	return c.checkAddress(item)
 }
 
-// listAddresses adds the store's to the known ones. Unless a running node has vouched, it checks them first.
-func (c *Cluster) listAddresses(ctx context.Context, vouched bool) error {
+// listAddresses adds the store's to the known ones. Unless a running node has confirmed the bucket, it checks them first.
+func (c *Cluster) listAddresses(ctx context.Context, confirmed bool) error {
 	retry := backoff.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
 	for {
 		item, err := catalog.Get(ctx, c.Catalog(), addressesKey)
 		if err != nil {
 			return err
 		}
-		if err := c.checkAddress(item); err != nil && !vouched {
+		if err := c.checkAddress(item); err != nil && !confirmed {
 			return err
 		}
 		known := decodeAddresses(item)

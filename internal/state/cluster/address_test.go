@@ -33,7 +33,7 @@ func TestACompleteCopyIsRefusedThoughNoNodeRuns(t *testing.T) {
 	})
 }
 
-func TestAnAddressForWhichANodeHasVouchedNeedsNoneLater(t *testing.T) {
+func TestAnAddressThatANodeHasConfirmedNeedsNoConfirmationLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
 		first := must(Join(ctx, cat, store))
@@ -46,12 +46,12 @@ func TestAnAddressForWhichANodeHasVouchedNeedsNoneLater(t *testing.T) {
 
 		must(0, introduce("proxy"))
 		if err := introduce("another proxy"); !errors.Is(err, ErrUnknownAddress) {
-			t.Errorf("an address for which nobody has vouched: %v", err)
+			t.Errorf("an address that nobody has confirmed: %v", err)
 		}
 	})
 }
 
-func TestDamagedAddressesVouchForNoBucketUntilAMove(t *testing.T) {
+func TestDamagedAddressesConfirmNoBucketUntilAMove(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
 		c := must(Join(ctx, cat, store))
@@ -81,26 +81,26 @@ func FuzzDecodeAddresses(f *testing.F) {
 	})
 }
 
-func TestANodeThatRejoinsKnocksOnlyIfItsAddressIsNoLongerKnown(t *testing.T) {
+func TestANodeThatRejoinsAsksForAMarkOnlyIfItsAddressIsNoLongerKnown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
-		introduce := func(p *Process) (knocked bool, _ error) {
-			before := must(catalog.Get(ctx, cat, knockKey))
+		introduce := func(p *Process) (markRequested bool, _ error) {
+			before := must(catalog.Get(ctx, cat, markRequestKey))
 			err := must(StartConfig{Catalog: cat, Store: store, Process: p}.join(ctx)).Introduce(ctx)
-			return must(catalog.Get(ctx, cat, knockKey)).Revision != before.Revision, err
+			return must(catalog.Get(ctx, cat, markRequestKey)).Revision != before.Revision, err
 		}
 		process := new(Process)
 		must(introduce(process))
 		if must(introduce(process)) {
-			t.Error("it knocks in its second run")
+			t.Error("it asks for a mark in its second run")
 		}
 		if !must(introduce(new(Process))) {
-			t.Error("a new process does not knock")
+			t.Error("a new process does not ask for a mark")
 		}
 
 		must(0, must(must(Visit(ctx, cat, proxied{store, "elsewhere"})).BeginMove(ctx, nil)).Finish(ctx))
-		if knocked, err := introduce(process); !knocked || !errors.Is(err, ErrUnknownAddress) {
-			t.Errorf("after a move it knocks: %v, and gets %v", knocked, err)
+		if markRequested, err := introduce(process); !markRequested || !errors.Is(err, ErrUnknownAddress) {
+			t.Errorf("after a move it asks for a mark: %v, and gets %v", markRequested, err)
 		}
 	})
 }

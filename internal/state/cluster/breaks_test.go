@@ -12,8 +12,8 @@ import (
 	"github.com/tarnhq/tarn/test/catalogtest"
 )
 
-// putBackAtOnce takes no time and changes no incarnation, so only the breaks tell of it.
-func (f *fleet) putBackAtOnce(old *catalog.Memory) {
+// rollBackAtOnce takes no time and changes no incarnation, so only the breaks tell of it.
+func (f *fleet) rollBackAtOnce(old *catalog.Memory) {
 	for _, m := range f.nodes {
 		m.client.breaks.Add(1)
 	}
@@ -44,7 +44,7 @@ func TestACommitThatWasUnderWayDoesNotOutliveABreak(t *testing.T) {
 		old := catalogtest.Copy(t, f.address.current())
 		m.client.before.Store(new(func(txn catalog.Txn) error {
 			if txn.Writes(catalog.Key("entry")) && f.address.current() != old {
-				f.putBackAtOnce(old)
+				f.rollBackAtOnce(old)
 			}
 			return nil
 		}))
@@ -60,15 +60,15 @@ func TestANodeThatTimesItsCallsHearsOfBreaks(t *testing.T) {
 		c := succeeded(Await(t.Context(), StartConfig{
 			Catalog: client, Store: f.store, TimeCall: func() func() { return func() {} }, Logger: slog.New(slog.DiscardHandler),
 		}))
-		before := c.doubts.countLapses()
+		before := c.verifier.countDisconnects()
 		client.breaks.Add(1)
-		if c.doubts.countLapses() == before {
-			t.Error("the break is no lapse")
+		if c.verifier.countDisconnects() == before {
+			t.Error("the break is no disconnect")
 		}
 	})
 }
 
-func TestACatalogThatIsPutBackRepeatsNoProducerID(t *testing.T) {
+func TestACatalogThatIsRolledBackRepeatsNoProducerID(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		ofDeadNode := NewProducerIDs(succeeded(Join(t.Context(), f.address, f.store)))
 		old := catalogtest.Copy(t, f.address.current())
@@ -76,7 +76,7 @@ func TestACatalogThatIsPutBackRepeatsNoProducerID(t *testing.T) {
 		for range 1000 {
 			last = succeeded(ofDeadNode.Next(t.Context()))
 		}
-		f.putBackAtOnce(old)
+		f.rollBackAtOnce(old)
 		if next := succeeded(NewProducerIDs(f.start(1).Cluster).Next(t.Context())); next <= last {
 			t.Errorf("id %d follows %d", next, last)
 		}
@@ -84,7 +84,7 @@ func TestACatalogThatIsPutBackRepeatsNoProducerID(t *testing.T) {
 }
 
 // The ids are taken from a copy, since a node that saw the lost history would seal the catalog.
-func TestANodeThatOutlivesAPutBackRepeatsNoProducerID(t *testing.T) {
+func TestANodeThatOutlivesARollbackRepeatsNoProducerID(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		survivor := f.start(1)
 		synctest.Wait()
@@ -94,19 +94,19 @@ func TestANodeThatOutlivesAPutBackRepeatsNoProducerID(t *testing.T) {
 		for range 1000 {
 			last = succeeded(ofDeadNode.Next(t.Context()))
 		}
-		f.putBackAtOnce(old)
+		f.rollBackAtOnce(old)
 		if next := succeeded(NewProducerIDs(survivor.Cluster).Next(t.Context())); next <= last {
 			t.Errorf("id %d follows %d", next, last)
 		}
 	})
 }
 
-// A catalog could be put back to before that era's skip, and would then skip to the same ids.
-func TestNoProducerIDIsTakenInAnEraUntilAnImageHasIt(t *testing.T) {
+// A catalog could be rolled back to before that era's skip, and would then skip to the same ids.
+func TestNoProducerIDIsTakenInAnEraUntilALogObjectHasIt(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		stored := make(chan struct{})
-		m.AwaitImagesWith(func(ctx context.Context, _ catalog.Revision) error {
+		m.AwaitLogObjectsWith(func(ctx context.Context, _ catalog.Revision) error {
 			select {
 			case <-stored:
 				return nil

@@ -17,7 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// The lease rests on the store's clock if the node's own has stood still. Segments, notes and images of keys
+// The lease rests on the store's clock if the node's own has stood still. Segments, offset records and log objects of keys
 // have a second guard that needs neither: see package chain.
 
 const (
@@ -49,10 +49,10 @@ func (c *Cluster) PrepareSegment(ctx context.Context, name string) {
 		return
 	}
 	// PutSegment repeats whatever fails here, and reports it.
-	var look sync.WaitGroup
-	defer look.Wait()
+	var check sync.WaitGroup
+	defer check.Wait()
 	if !c.lease.wasRenewedWithin(surelyLeased) {
-		look.Go(func() { _ = c.lease.lookNow(ctx) })
+		check.Go(func() { _ = c.lease.checkNow(ctx) })
 	}
 	_ = c.chain.Cover(ctx, name)
 }
@@ -77,7 +77,7 @@ func (c *Cluster) SummarizeSegment(name string, reach chain.Reach) { c.chain.Sum
 func (c *Cluster) stopIfFenced(ctx context.Context, err error) error {
 	if errors.Is(err, chain.ErrFenced) {
 		// The end marks are the proof that stops the node.
-		return cmp.Or(c.lease.lookNow(ctx), err)
+		return cmp.Or(c.lease.checkNow(ctx), err)
 	}
 	return err
 }
@@ -85,7 +85,7 @@ func (c *Cluster) stopIfFenced(ctx context.Context, err error) error {
 // registerChain follows the PUT of a chain's first link, which nobody can guess.
 func (c *Cluster) registerChain(ctx context.Context) error {
 	// Any restore will list the link.
-	if err := c.lease.lookNow(ctx); err != nil {
+	if err := c.lease.checkNow(ctx); err != nil {
 		return err
 	}
 	// Only a node that has held the catalog against the bucket may stamp.

@@ -22,16 +22,16 @@ func (c *Cluster) newKeysChain() *chain.Writer {
 	})
 }
 
-// KeepKeysChain is KeepChain for the chain of this node's notes and images.
+// KeepKeysChain is KeepChain for the chain of this node's offset records and log objects.
 func (c *Cluster) KeepKeysChain(ctx context.Context) {
 	if c.Level() == level.Newest {
 		c.keepChain(ctx, c.keysChain)
 	}
 }
 
-// PutNote is PutSegment for a note of commits, of which none is above a revision.
-func (c *Cluster) PutNote(ctx context.Context, store objstore.Store, newest catalog.Revision, data []byte) error {
-	name := c.keysChain.NoteName(uint64(newest))
+// PutOffsetRecord is PutSegment for an offset record, none of whose commits is above a revision.
+func (c *Cluster) PutOffsetRecord(ctx context.Context, store objstore.Store, newest catalog.Revision, data []byte) error {
+	name := c.keysChain.OffsetRecordName(uint64(newest))
 	err := c.keysChain.Put(ctx, name, func(ctx context.Context) error {
 		return c.Leased(ctx, func(ctx context.Context) error {
 			_, err := objstore.CreateAny(ctx, store, segment.CopyNames(name), data)
@@ -41,62 +41,62 @@ func (c *Cluster) PutNote(ctx context.Context, store objstore.Store, newest cata
 	return c.stopIfFenced(ctx, err)
 }
 
-// PutImage calls create, which must store an image of keys with objstore.CreateAny, under some of the names.
-// It returns nil only if any restore will find the image, whatever the clocks do.
-func (c *Cluster) PutImage(ctx context.Context, revision catalog.Revision, names []string, create func(context.Context) error) error {
+// PutLogObject calls create, which must store a log object of keys with objstore.CreateAny, under some of the names.
+// It returns nil only if any restore will find the log object, whatever the clocks do.
+func (c *Cluster) PutLogObject(ctx context.Context, revision catalog.Revision, names []string, create func(context.Context) error) error {
 	// The backup before an upgrade must leave nothing that the earlier release does not know.
 	if c.Level() < level.Newest {
 		return create(ctx)
 	}
-	return c.stopIfFenced(ctx, c.keysChain.PutImage(ctx, uint64(revision), names, create))
+	return c.stopIfFenced(ctx, c.keysChain.PutLogObject(ctx, uint64(revision), names, create))
 }
 
-// SearchKeys finds every note of an era, or of a later one, that counted as stored before the call and is not swept.
+// SearchKeys finds every offset record of an era, or of a later one, that counted as stored before the call and is not swept.
 func (c *Cluster) SearchKeys(ctx context.Context, store objstore.Store, era Era) (chain.Found, error) {
-	var links, notes []objstore.Object
+	var links, records []objstore.Object
 	listings, listing := errgroup.WithContext(ctx)
 	listings.Go(func() (err error) {
 		links, err = c.ListFreshChains(listing, store, NoObjects)
 		return err
 	})
 	listings.Go(func() (err error) {
-		notes, err = listFolder(listing, store, chain.NoteFolder)
+		records, err = listFolder(listing, store, chain.OffsetRecordFolder)
 		return err
 	})
 	if err := listings.Wait(); err != nil {
 		return chain.Found{}, err
 	}
 
-	found, err := chain.Walk{Store: store, Kind: chain.Keys(era.Epoch()), From: uint64(era.begun()), Listed: slices.Concat(links, notes)}.Search(ctx)
-	found.Segments = append(found.Segments, notes...)
+	found, err := chain.Walk{Store: store, Kind: chain.Keys(era.Epoch()), From: uint64(era.begun()), Listed: slices.Concat(links, records)}.Search(ctx)
+	found.Segments = append(found.Segments, records...)
 	return found, err
 }
 
-// FenceKeys returns once no node of an epoch before own can count a note or an image as stored that is
-// not among the results, unless an image that is there has overtaken it. It must follow BeginEpoch.
+// FenceKeys returns once no node of an epoch before own can count an offset record or a log object as stored that is
+// not among the results, unless a log object that is there has overtaken it. It must follow BeginEpoch.
 func FenceKeys(ctx context.Context, store objstore.Store, own uint16) (all chain.Found, _ error) {
 	links, err := ListChains(ctx, store, NoObjects)
 	if err != nil {
 		return all, err
 	}
-	notes, err := listFolder(ctx, store, chain.NoteFolder)
+	records, err := listFolder(ctx, store, chain.OffsetRecordFolder)
 	if err != nil {
 		return all, err
 	}
-	images, err := listFolder(ctx, store, chain.ImageFolder)
+	logObjects, err := listFolder(ctx, store, chain.LogObjectFolder)
 	if err != nil {
 		return all, err
 	}
 
-	all = chain.Found{Segments: notes, Images: images}
-	listed := slices.Concat(links, notes, images)
+	all = chain.Found{Segments: records, LogObjects: logObjects}
+	listed := slices.Concat(links, records, logObjects)
 	for epoch := range own {
 		found, err := chain.Walk{Store: store, Kind: chain.Keys(epoch), Listed: listed}.Fence(ctx)
 		if err != nil {
 			return all, err
 		}
 		all.Segments = append(all.Segments, found.Segments...)
-		all.Images = append(all.Images, found.Images...)
+		all.LogObjects = append(all.LogObjects, found.LogObjects...)
 		all.Unreadable = append(all.Unreadable, found.Unreadable...)
 	}
 	return all, nil
@@ -115,19 +115,19 @@ func listFolder(ctx context.Context, store objstore.Store, folder string) (liste
 	return listed, nil
 }
 
-// SweepKeys deletes some listed notes, whose ceilings the transcript has reached at a revision.
-// It deletes the spent links and numbered stamps too, since those grow with the transcript even if no sweep runs.
-func (c *Cluster) SweepKeys(ctx context.Context, store objstore.Store, through catalog.Revision, notes []string) error {
+// SweepKeys deletes some listed offset records, whose ceilings the catalog log has reached at a revision.
+// It deletes the spent links and numbered stamps too, since those grow with the catalog log even if no sweep runs.
+func (c *Cluster) SweepKeys(ctx context.Context, store objstore.Store, through catalog.Revision, records []string) error {
 	links, err := listChains(ctx, store, NoObjects)
 	if err != nil {
 		return err
 	}
-	spent := slices.Concat(notes, chain.SpentKeys(links, c.identity.Epoch, uint64(through)), c.spentNumbers(links))
+	spent := slices.Concat(records, chain.SpentKeys(links, c.identity.Epoch, uint64(through)), c.spentNumbers(links))
 	if len(spent) == 0 {
 		return nil
 	}
 	// This needs what a first link does. A restore must begin after the listings, a catalog that
-	// lacks the notes' commits must be refused, and so must a listing that lacks the links that stay.
+	// lacks the offset records' commits must be refused, and so must a listing that lacks the links that stay.
 	if err := c.registerChain(ctx); err != nil {
 		return err
 	}

@@ -11,21 +11,21 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// The check of the bucket is a long listing, and all nodes come to doubt at the same moment. But one
-// check is enough: nobody stamps while in doubt, so a stamp that is confirmed after a doubt arose clears
+// The check of the bucket is a long listing, and all nodes need it at the same moment. But one
+// check is enough: nobody stamps an unverified catalog, so a stamp that is confirmed after the trouble began clears
 // it for everybody. One node takes checkerKey, checks, and stamps. The others only read the evidence.
-// In a busy cluster the transcript's next stamp comes sooner still.
+// In a busy cluster the catalog log's next stamp comes sooner still.
 const checkerKey = prefix + "checker"
 
 const (
-	// checkerPatience is how long the holder of checkerKey has before one more node checks as well.
-	checkerPatience = 2 * time.Second
+	// checkerTimeout is how long the holder of checkerKey has before one more node checks as well.
+	checkerTimeout = 2 * time.Second
 	// A node checks without checkerKey if that cannot be written, as in a full catalog. It
 	// first waits for up to unclaimedSpread, so that an overloaded one does not make all nodes list at once.
 	unclaimedSpread = 10 * time.Second
 	// checkTimeout bounds one of Run's tries, so that a listing that hangs is made again.
 	checkTimeout = 30 * time.Second
-	// The evidence is read at once, and then less and less often. That also keeps a long listing from being a lapse.
+	// The evidence is read at once, and then less and less often. That also keeps a long listing from being a disconnect.
 	minEvidencePause, maxEvidencePause = 25 * time.Millisecond, 500 * time.Millisecond
 )
 
@@ -38,36 +38,36 @@ type checkTurn struct {
 	unclaimedAt time.Time
 }
 
-// clear returns nil once the doubts that stand in the way of p are cleared, or a new one has arisen.
+// clear returns nil once the catalog is verified for p, or has become unverified anew.
 func (c *Cluster) clear(ctx context.Context, p purpose) error {
 	select {
-	case c.doubts.busy <- struct{}{}:
+	case c.verifier.busy <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	checked, err := c.awaitVerdict(ctx, p)
-	<-c.doubts.busy
+	<-c.verifier.busy
 
 	if checked && c.introduced.Load() && !c.ReadOnly() {
-		stamping, cancel := context.WithTimeout(despiteLapse(ctx), checkerPatience)
+		stamping, cancel := context.WithTimeout(whileUnverified(ctx), checkerTimeout)
 		defer cancel()
 		_, _ = c.stamp(stamping) // without it another node checks as well
 	}
 	return err
 }
 
-// awaitVerdict reads the evidence until a stamp clears the doubts, or until this node's own check does.
+// awaitVerdict reads the evidence until another node's stamp verifies the catalog, or until this node's own check does.
 func (c *Cluster) awaitVerdict(ctx context.Context, p purpose) (checked bool, _ error) {
-	d := c.doubts
+	v := c.verifier
 	var checking sync.WaitGroup
 	defer checking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
 	var verdict chan error // nil until this node checks
-	var begun doubt
+	var begun checkScope
 	for pause := minEvidencePause; ; pause = min(2*pause, maxEvidencePause) {
-		if !d.needsCheck(p) {
+		if !v.needsCheck(p) {
 			return false, nil
 		}
 		e, now, err := c.weighEvidence(ctx)
@@ -77,21 +77,21 @@ func (c *Cluster) awaitVerdict(ctx context.Context, p purpose) (checked bool, _ 
 		if c.void.Load() {
 			return false, c.whyVoid()
 		}
-		if !d.needsCheck(p) {
+		if !v.needsCheck(p) {
 			return false, nil
 		}
 		if verdict != nil && now != begun {
-			return false, nil // the bucket may have gained Images since this check listed it
+			return false, nil // the bucket may have gained log objects since this check listed it
 		}
 		if verdict == nil && c.takeCheck(ctx, e) {
 			verdict, begun = make(chan error, 1), now
-			checking.Go(func() { verdict <- d.check(ctx) })
+			checking.Go(func() { verdict <- v.check(ctx) })
 		}
 
 		select {
 		case err := <-verdict:
 			if err == nil {
-				d.resolve(func(t *trust) { t.pass(begun) })
+				v.resolve(func(t *trust) { t.pass(begun) })
 			}
 			return err == nil, err
 		case <-time.After(backoff.Jitter(pause)):
@@ -102,11 +102,11 @@ func (c *Cluster) awaitVerdict(ctx context.Context, p purpose) (checked bool, _ 
 }
 
 // weighEvidence reads the evidence, and stops the node if that leaves nothing to check.
-func (c *Cluster) weighEvidence(ctx context.Context) (evidence, doubt, error) {
-	returnedFrom := c.doubts.countLapses()
+func (c *Cluster) weighEvidence(ctx context.Context) (evidence, checkScope, error) {
+	returnedFrom := c.verifier.countDisconnects()
 	e, err := c.hearEvidence(ctx)
 	if err != nil {
-		return e, doubt{}, err
+		return e, checkScope{}, err
 	}
 
 	err = c.follow(e.identity)
@@ -115,11 +115,11 @@ func (c *Cluster) weighEvidence(ctx context.Context) (evidence, doubt, error) {
 	}
 	if err != nil {
 		c.stop(err)
-		return e, doubt{}, err
+		return e, checkScope{}, err
 	}
 	c.giveSignOfLife(ctx, e)
-	var left doubt
-	c.doubts.resolve(func(t *trust) { left = t.weigh(e, returnedFrom) })
+	var left checkScope
+	c.verifier.resolve(func(t *trust) { left = t.weigh(e, returnedFrom) })
 	return e, left, nil
 }
 
@@ -130,15 +130,15 @@ func (c *Cluster) takeCheck(ctx context.Context, e evidence) bool {
 		return true
 	}
 	// A node whose run ends with its check never stamps, so those that waited for it would take turns.
-	if c.doubts.current().endsRun(e.incarnation.Value) {
+	if c.verifier.current().endsRun(e.incarnation.Value) {
 		return true
 	}
-	turn := &c.doubts.turn
+	turn := &c.verifier.turn
 	if e.checker != turn.revision {
 		*turn = checkTurn{revision: e.checker, seenAt: time.Now()}
 	}
 	underWay := e.checker > max(decodeConfirmed(e.confirmed), e.incarnation.Revision)
-	if underWay && time.Since(turn.seenAt) < checkerPatience {
+	if underWay && time.Since(turn.seenAt) < checkerTimeout {
 		return turn.own // whose last try was cut short
 	}
 
@@ -163,13 +163,13 @@ func (c *Cluster) takeCheck(ctx context.Context, e evidence) bool {
 
 // keepClear runs until ctx ends. It makes the checks that reads and commits wait for.
 func (c *Cluster) keepClear(ctx context.Context) {
-	d := c.doubts
-	d.setRunning(true)
-	defer d.setRunning(false)
+	v := c.verifier
+	v.setRunning(true)
+	defer v.setRunning(false)
 	for ctx.Err() == nil {
-		if !d.needsCheck(toServe) {
+		if !v.needsCheck(toServe) {
 			select {
-			case <-d.wanted:
+			case <-v.wanted:
 			case <-ctx.Done():
 			}
 			continue

@@ -1,6 +1,6 @@
 package cluster
 
-// A value that fails its check is never acted on. Most can be put back from an image. Those that no image can
+// A value that fails its check is never acted on. Most can be put back from a log object. Those that no log object can
 // give back, since they change too fast or are needed before any tool can run, are stored twice in each commit:
 // the generation and the horizon (generations.go), the counter of producer ids, and the record of an upgrade.
 
@@ -16,7 +16,7 @@ import (
 )
 
 // plainKeys have no value, or text that is only compared with itself.
-var plainKeys = []string{EraKey, SealKey, stampKey, knockKey, MoveKey, checkerKey, rollingKey, questionKey, answerKey, patrolKey}
+var plainKeys = []string{EraKey, SealKey, stampKey, markRequestKey, MoveKey, checkerKey, rollingKey, questionKey, answerKey, patrolKey}
 
 // CheckValue returns envelope.ErrCorrupt unless the value of one of Keys or CounterKeys is as it was written.
 func CheckValue(item catalog.Item) error {
@@ -30,19 +30,21 @@ func CheckValue(item catalog.Item) error {
 	return envelope.Verify(item.Value)
 }
 
-// twins are two keys to which every commit gives the same envelope. Below level 5 there is only the first.
-type twins [2]string
+// A keyPair is two keys to which every commit gives the same envelope. Below level 5 there is only the first.
+type keyPair [2]string
 
-func (t twins) put(value []byte) []catalog.Op {
-	return []catalog.Op{catalog.Put(t[0], value), catalog.Put(t[1], value)}
+func (p keyPair) put(value []byte) []catalog.Op {
+	return []catalog.Op{catalog.Put(p[0], value), catalog.Put(p[1], value)}
 }
 
-func (t twins) ranges() []catalog.Range { return []catalog.Range{catalog.Key(t[0]), catalog.Key(t[1])} }
+func (p keyPair) ranges() []catalog.Range {
+	return []catalog.Range{catalog.Key(p[0]), catalog.Key(p[1])}
+}
 
 // in returns the first sound one among some items. That is the zero Item if both are absent.
-func (t twins) in(items []catalog.Item) (_ catalog.Item, err error) {
+func (p keyPair) in(items []catalog.Item) (_ catalog.Item, err error) {
 	for _, item := range items {
-		if !slices.Contains(t[:], item.Key) {
+		if !slices.Contains(p[:], item.Key) {
 			continue
 		}
 		damage := envelope.Verify(item.Value)
@@ -54,12 +56,12 @@ func (t twins) in(items []catalog.Item) (_ catalog.Item, err error) {
 	return catalog.Item{}, err
 }
 
-// A Mend replaces a damaged value. It fails with catalog.ErrConflict if that has been rewritten meanwhile.
-type Mend func(context.Context) error
+// A Repair replaces a damaged value. It fails with catalog.ErrConflict if that has been rewritten meanwhile.
+type Repair func(context.Context) error
 
-// PlanMend returns nil unless the rest of the catalog tells what a damaged value should be.
-// The caller of the Mend must know that its bucket is no copy.
-func (c *Cluster) PlanMend(ctx context.Context, key string) (Mend, error) {
+// PlanRepair returns nil unless the rest of the catalog tells what a damaged value should be.
+// The caller of the Repair must know that its bucket is no copy.
+func (c *Cluster) PlanRepair(ctx context.Context, key string) (Repair, error) {
 	if c.Level() < level.Newest {
 		return nil, nil // its own release could not read the result
 	}
@@ -77,7 +79,7 @@ func (c *Cluster) PlanMend(ctx context.Context, key string) (Mend, error) {
 	case confirmedKey:
 		return c.Stamp, nil
 	case numberedKey:
-		return c.mendNumbered, nil
+		return c.repairNumbered, nil
 	case markedKey:
 		return c.nameNewMark, nil
 	case addressesKey:
@@ -99,30 +101,30 @@ func (c *Cluster) nameNewMark(ctx context.Context) error {
 	return err
 }
 
-func (c *Cluster) planCopy(ctx context.Context, t twins) (Mend, error) {
-	view, err := c.Catalog().Read(ctx, catalog.Latest, t.ranges()...)
+func (c *Cluster) planCopy(ctx context.Context, p keyPair) (Repair, error) {
+	view, err := c.Catalog().Read(ctx, catalog.Latest, p.ranges()...)
 	if err != nil {
 		return nil, err
 	}
-	sound, _ := t.in(slices.Concat(view.Ranges...))
+	sound, _ := p.in(slices.Concat(view.Ranges...))
 	if sound.Revision == 0 {
 		return nil, nil
 	}
 	return func(ctx context.Context) error {
-		_, err := c.Commit(ctx, NoObjects, catalog.Txn{If: []catalog.Cond{catalog.Unchanged(sound.Key, sound.Revision)}, Then: t.put(sound.Value)})
+		_, err := c.Commit(ctx, NoObjects, catalog.Txn{If: []catalog.Cond{catalog.Unchanged(sound.Key, sound.Revision)}, Then: p.put(sound.Value)})
 		return err
 	}, nil
 }
 
-// PlanIdentityMend is PlanMend for the one key without which nobody can join. It returns nil unless that is damaged.
-// readClaim returns the newest that the bucket says of its catalog.
-func PlanIdentityMend(ctx context.Context, cat catalog.Catalog, readClaim func() (Claim, error)) (Mend, error) {
+// PlanIdentityRepair is PlanRepair for the one key without which nobody can join. It returns nil unless that is damaged.
+// readMark returns the newest that the bucket says of its catalog.
+func PlanIdentityRepair(ctx context.Context, cat catalog.Catalog, readMark func() (NewestMark, error)) (Repair, error) {
 	damaged, err := catalog.Get(ctx, cat, IdentityKey)
 	if err != nil || damaged.Revision == 0 || CheckValue(damaged) == nil {
 		return nil, err
 	}
 	// The bucket comes first, or it could be newer than a healthy catalog's answer.
-	claim, err := readClaim()
+	newest, err := readMark()
 	if err != nil {
 		return nil, fmt.Errorf("catalog key %s is damaged: %w", IdentityKey, err)
 	}
@@ -130,9 +132,9 @@ func PlanIdentityMend(ctx context.Context, cat catalog.Catalog, readClaim func()
 	if err != nil {
 		return nil, err
 	}
-	original := encodeIdentity(claim.Identity, claim.Level)
-	// Writing the identity stamps all that came before, and so would cover up a catalog that was put back.
-	if !envelope.IsRemainsOf(damaged.Value, original) || e.reached(claim.Level) < claim.Revision {
+	original := encodeIdentity(newest.Identity, newest.Level)
+	// Writing the identity stamps all that came before, and so would cover up a catalog that was rolled back.
+	if !envelope.IsRemainsOf(damaged.Value, original) || e.reached(newest.Level) < newest.Revision {
 		return nil, fmt.Errorf("catalog key %s is damaged, and nothing shows this catalog to be the bucket's newest: %w", IdentityKey, ErrMismatch)
 	}
 	return func(ctx context.Context) error {

@@ -43,7 +43,7 @@ func TestNoFlippedBitMovesTheFenceOrStopsAWrite(t *testing.T) {
 				if _, err := node.Commit(ctx, 3, catalog.Txn{Then: []catalog.Op{catalog.Put("k", nil)}}); err != nil {
 					t.Fatalf("bit %d of %s: %v", bit, key, err)
 				}
-				must(0, must(node.PlanMend(ctx, key))(ctx))
+				must(0, must(node.PlanRepair(ctx, key))(ctx))
 			}
 		}
 	})
@@ -79,20 +79,20 @@ func TestTheGenerationsOfAnEarlierReleaseGetChecksums(t *testing.T) {
 	}
 }
 
-func TestADamagedIdentityIsMendedOnlyInTheBucketsOwnNewestCatalog(t *testing.T) {
+func TestADamagedIdentityIsRepairedOnlyInTheBucketsOwnNewestCatalog(t *testing.T) {
 	ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
 	must(0, must(Join(ctx, cat, store)).Mark(ctx))
-	own := must(ReadClaim(ctx, store))
+	own := must(ReadNewestMark(ctx, store))
 	another, later := own, own
 	another.ID = newID()
 	later.Revision++
 
 	for bit := range 8 * len(encodeIdentity(own.Identity, own.Level)) {
 		cat.FlipBit(IdentityKey, bit)
-		for _, claim := range []Claim{own, another, later} {
-			mend, err := PlanIdentityMend(ctx, cat, func() (Claim, error) { return claim, nil })
-			if (mend != nil) != (claim == own) || errors.Is(err, ErrMismatch) == (claim == own) {
-				t.Fatalf("bit %d, by %+v: %v", bit, claim, err)
+		for _, newest := range []NewestMark{own, another, later} {
+			repair, err := PlanIdentityRepair(ctx, cat, func() (NewestMark, error) { return newest, nil })
+			if (repair != nil) != (newest == own) || errors.Is(err, ErrMismatch) == (newest == own) {
+				t.Fatalf("bit %d, by %+v: %v", bit, newest, err)
 			}
 		}
 		cat.FlipBit(IdentityKey, bit)

@@ -20,33 +20,33 @@ import (
 // ErrUnmarked means that the bucket has no mark.
 var ErrUnmarked = errors.New("this bucket has never held a cluster")
 
-// A Claim is the newest that a bucket's marks say of its catalog.
-type Claim struct {
+// A NewestMark is what the newest of a bucket's marks says of its catalog.
+type NewestMark struct {
 	Identity
 	Revision catalog.Revision
 	Level    level.Level // the highest of any mark
 }
 
-// ReadClaim returns the bucket's newest mark.
-func ReadClaim(ctx context.Context, store objstore.Store) (Claim, error) {
+// ReadNewestMark returns the bucket's newest mark.
+func ReadNewestMark(ctx context.Context, store objstore.Store) (NewestMark, error) {
 	marks, err := readMarks(ctx, store)
 	if err != nil {
-		return Claim{}, err
+		return NewestMark{}, err
 	}
 	if len(marks) == 0 {
-		return Claim{}, ErrUnmarked
+		return NewestMark{}, ErrUnmarked
 	}
 	m := marks[len(marks)-1]
-	claim := Claim{Identity: Identity{ID: m.cluster, Epoch: m.epoch, Bound: true, Restore: m.restore}, Revision: m.revision}
+	newest := NewestMark{Identity: Identity{ID: m.cluster, Epoch: m.epoch, Bound: true, Restore: m.restore}, Revision: m.revision}
 	for _, m := range marks {
-		claim.Level = max(claim.Level, m.level)
+		newest.Level = max(newest.Level, m.level)
 	}
-	return claim, checkLevel(claim.Level)
+	return newest, checkLevel(newest.Level)
 }
 
-// MarkAgain replaces a bucket's lost marks. The claim must come from the bucket
+// MarkAgain replaces a bucket's lost marks. newest must come from the bucket
 // itself, so that a catalog that is older than it is still refused.
-func MarkAgain(ctx context.Context, cat catalog.Reader, store objstore.Store, claim Claim) (object string, _ error) {
+func MarkAgain(ctx context.Context, cat catalog.Reader, store objstore.Store, newest NewestMark) (object string, _ error) {
 	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(markedKey))
 	if err != nil {
 		return "", err
@@ -58,24 +58,24 @@ func MarkAgain(ctx context.Context, cat catalog.Reader, store objstore.Store, cl
 		if err != nil {
 			return "", err
 		}
-		if stored.Identity != claim.Identity {
+		if stored.Identity != newest.Identity {
 			return "", fmt.Errorf("the bucket has no mark, and its backups are not of this catalog and epoch: %w", ErrMismatch)
 		}
-		claim.Level = max(claim.Level, stored.Level)
+		newest.Level = max(newest.Level, stored.Level)
 	}
 	if named := decodeMarked(view.First(1)); named != 0 {
-		if err := store.Put(ctx, claim.at(named, claim.Level).name(), nil); err != nil {
+		if err := store.Put(ctx, newest.at(named, newest.Level).name(), nil); err != nil {
 			return "", err
 		}
 	}
-	object = claim.at(claim.Revision, claim.Level).name()
+	object = newest.at(newest.Revision, newest.Level).name()
 	return object, store.Put(ctx, object, nil)
 }
 
 // Visit is Join for a tool. It never founds a cluster, and its marks do not
 // make its bucket the cluster's own. A tool that may Mark uses backup.Visit.
 func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
-	if _, err := ReadClaim(ctx, store); err != nil {
+	if _, err := ReadNewestMark(ctx, store); err != nil {
 		return nil, err
 	}
 	c, err := Join(ctx, cat, store)
@@ -135,16 +135,18 @@ type Epoch struct {
 
 // BeginEpoch marks the bucket with the epoch after the given one. From then on
 // no earlier catalog passes Verify or renews a lease, whatever becomes of the restore. See AwaitLeases.
-func BeginEpoch(ctx context.Context, store objstore.Store, after Claim) (Epoch, error) {
+func BeginEpoch(ctx context.Context, store objstore.Store, after NewestMark) (Epoch, error) {
 	if after.Epoch == math.MaxUint16 {
 		return Epoch{}, errors.New("the cluster's epochs are used up")
 	}
 	id := Identity{ID: after.ID, Epoch: after.Epoch + 1, Bound: true, Restore: randomHex(4)}
 	c := &Cluster{identity: id, writer: randomHex(8)}
 	c.stored.Store(&storedIdentity{Identity: id, Level: level.Newest})
+	// The mark makes every earlier catalog fail Verify. A node finds it only by a listing.
 	if err := store.Put(ctx, id.at(0, level.Newest).name(), nil); err != nil {
 		return Epoch{}, err
 	}
+	// End marks have names that a node can ask for. They stop the leases of the nodes that are running.
 	if err := endEpochs(ctx, store, id); err != nil {
 		return Epoch{}, err
 	}
@@ -169,7 +171,7 @@ func (e Epoch) NewName() string { return e.c.NewName() }
 // Namer returns a Cluster that has no catalog. It is good only for its Identity, its Generation and new names.
 func (e Epoch) Namer() *Cluster { return e.c }
 
-// Remakes reports whether a key is one that Open writes or leaves out, whatever an image has.
+// Remakes reports whether a key is one that Open writes or leaves out, whatever a log object has.
 func (Epoch) Remakes(key string) bool {
 	return key == IdentityKey || key == EraKey || key == KeptFilesKey || slices.Contains(upgradeKeys[:], key) || slices.Contains(GenerationKeys, key)
 }

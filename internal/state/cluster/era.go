@@ -12,11 +12,17 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// An Era is a stretch of one catalog's history in which it is known not to have been put back, and the
+// An Era is a stretch of one catalog's history in which it is known not to have been rolled back, and the
 // bucket not to have moved. Every claim names one. Within it, a band's term and position identify a claim.
-// Between eras they do not: a catalog that was put back gives out the same terms again.
+// Between eras they do not: a catalog that was rolled back gives out the same terms again.
 //
 // It holds the epoch, above the revision of EraKey. So a later era is greater. See rollforward.go for how one ends.
+//
+// Invariants, which CommitIn keeps:
+//
+//   - A sequencer appends only while its era is the catalog's, and has not ended. So no sequencer extends a
+//     band while that is rolled forward.
+//   - A node appends in an era only once the catalog log has that. So a restore knows whose claims to follow.
 type Era uint64
 
 const (
@@ -91,18 +97,18 @@ func (k eraKeys) isOpen() bool { return k.rolling.Revision == 0 }
 
 // eras is what a node has learned of them, from reads and from its watch, which may overtake each other.
 type eras struct {
-	mu          sync.Mutex
-	known       eraKeys
-	recorded    catalog.Revision // the newest revision of EraKey that the transcript is known to have
-	rollForward RollForward
-	awaitImage  func(context.Context, catalog.Revision) error
-	next        chan struct{} // closed and replaced when an era has begun
+	mu             sync.Mutex
+	known          eraKeys
+	recorded       catalog.Revision // the newest revision of EraKey that the catalog log is known to have
+	rollForward    RollForward
+	awaitLogObject func(context.Context, catalog.Revision) error
+	next           chan struct{} // closed and replaced when an era has begun
 
 	speaker atomic.Pointer[speaker]
 
 	news  chan struct{} // an era has begun or ended, or the bucket has moved
 	asked chan struct{} // another node waits for an answer
-	busy  chan struct{} // held by whoever works on a lapse, and guards the next
+	busy  chan struct{} // held by whoever works on a disconnect, and guards the next
 	quest quest
 }
 
@@ -113,6 +119,8 @@ func newEras() *eras {
 func (e *eras) learn(k eraKeys) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	// Reads and the watch can arrive in any order, so each part of what is known only ever moves forward. An era that
+	// is known to have ended is not opened again by an older answer.
 	ended := k.begun == e.known.begun && e.known.isOpen() && !k.isOpen()
 	if k.begun > e.known.begun {
 		close(e.next)
@@ -145,15 +153,15 @@ func (e *eras) current() eraKeys {
 func (e *eras) isRecorded(begun catalog.Revision) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.awaitImage == nil || e.recorded >= begun
+	return e.awaitLogObject == nil || e.recorded >= begun
 }
 
-// AwaitImagesWith gives c the means to wait until the transcript has reached a revision. A restore takes only
-// the claims of its image's era, and only an image keeps an era's number from being given out again.
-func (c *Cluster) AwaitImagesWith(await func(context.Context, catalog.Revision) error) {
+// AwaitLogObjectsWith gives c the means to wait until the catalog log has reached a revision. A restore takes only
+// the claims of its log object's era, and only a log object keeps an era's number from being given out again.
+func (c *Cluster) AwaitLogObjectsWith(await func(context.Context, catalog.Revision) error) {
 	c.eras.mu.Lock()
 	defer c.eras.mu.Unlock()
-	c.eras.awaitImage = await
+	c.eras.awaitLogObject = await
 	wake.Notify(c.eras.news)
 }
 
@@ -162,7 +170,7 @@ func (c *Cluster) CurrentEra() (era Era, open bool) {
 	known := c.eras.current()
 	recorded := c.eras.isRecorded(known.begun)
 	ownBucket := int64(known.move.Revision) <= c.verifiedMove.Load()
-	return eraOf(c.identity.Epoch, known.begun), known.isOpen() && recorded && ownBucket && !c.doubts.hasLapsed()
+	return eraOf(c.identity.Epoch, known.begun), known.isOpen() && recorded && ownBucket && !c.verifier.isUnverified()
 }
 
 // NextEra returns a channel that is closed once this node knows a newer era than it does now.
@@ -175,7 +183,7 @@ func (c *Cluster) NextEra() <-chan struct{} {
 // Era waits until events may be claimed, and returns the era to claim them in.
 func (c *Cluster) Era(ctx context.Context) (Era, error) {
 	for {
-		changed := c.doubts.nextChange()
+		changed := c.verifier.nextChange()
 		if era, open := c.CurrentEra(); open {
 			return era, nil
 		}
@@ -190,7 +198,7 @@ func (c *Cluster) Era(ctx context.Context) (Era, error) {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return 0, fmt.Errorf("waiting for a new era to begin, and for the transcript to have it: %w", ctx.Err())
+			return 0, fmt.Errorf("waiting for a new era to begin, and for the catalog log to have it: %w", ctx.Err())
 		}
 	}
 }
@@ -207,15 +215,15 @@ func (c *Cluster) prepareEra(ctx context.Context) error {
 	return c.eras.awaitRecorded(ctx, known.begun)
 }
 
-// mayAppend reports whether an era is open, for all that this node knows, and the node has no lapse to clear.
+// mayAppend reports whether an era is open, for all that this node knows, and the node has no disconnect to clear.
 func (c *Cluster) mayAppend() bool {
 	known := c.eras.current()
-	return known.isOpen() && !c.doubts.hasLapsed()
+	return known.isOpen() && !c.verifier.isUnverified()
 }
 
 func (e *eras) awaitRecorded(ctx context.Context, begun catalog.Revision) error {
 	e.mu.Lock()
-	await := e.awaitImage
+	await := e.awaitLogObject
 	e.mu.Unlock()
 	if await == nil {
 		return nil
@@ -241,7 +249,7 @@ func (c *Cluster) followEras(ctx context.Context) {
 			_ = backoff.Sleep(ctx, backoff.Jitter(maxEvidencePause))
 			wake.Notify(c.eras.news)
 		}
-		c.doubts.wakeWaiters()
+		c.verifier.wakeWaiters()
 	}
 }
 
@@ -251,10 +259,11 @@ func (c *Cluster) CommitIn(ctx context.Context, era Era, oldest Generation, txn 
 		return catalog.Result{}, ErrEraOver
 	}
 	txn.If = append([]catalog.Cond{catalog.Unchanged(EraKey, era.begun()), catalog.Unchanged(rollingKey, 0)}, txn.If...)
-	result, err := c.Commit(c.unlessLapsed(ctx), oldest, txn)
+	result, err := c.Commit(c.onlyIfVerified(ctx), oldest, txn)
 	if !errors.Is(err, catalog.ErrConflict) {
 		return result, err
 	}
+	// A conflict may be the caller's own, or the end of the era. After the latter it must read its bands again.
 	now, _, readErr := c.readEraKeys(ctx)
 	if readErr == nil && (now.begun != era.begun() || !now.isOpen()) {
 		return catalog.Result{}, ErrEraOver

@@ -114,7 +114,7 @@ func (f *fleet) startOne() {
 	m.client = &catalogClient{Catalog: m.link}
 	m.Cluster = succeeded(Join(ctx, m.client, f.store))
 	m.makesRoom = f.makesRoom
-	m.CheckWhenInDoubt(func(context.Context) error { return nil })
+	m.SetRollbackCheck(func(context.Context) error { return nil })
 	m.RollForwardWith(func(ctx context.Context, _ Era, _ CommitFunc) error {
 		f.rolls.Add(1)
 		return backoff.Sleep(ctx, time.Duration(f.rollTakes.Load()))
@@ -130,7 +130,7 @@ func (f *fleet) startOne() {
 	f.nodes = append(f.nodes, m)
 }
 
-// restartCatalog shows the nodes what they would see of a put-back.
+// restartCatalog shows the nodes what they would see of a rollback.
 func (f *fleet) restartCatalog() {
 	succeeded(f.address.current().Commit(f.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(IncarnationKey, []byte(rand.Text()))}}))
 }
@@ -272,7 +272,7 @@ func TestNoClaimIsRolledForwardOnceARestoreHasBegun(t *testing.T) {
 		committed := make(chan error, 1)
 		m.RollForwardWith(func(ctx context.Context, _ Era, commit CommitFunc) error {
 			time.Sleep(time.Millisecond) // for its listing, after which the restore begins
-			succeeded(BeginEpoch(ctx, f.store, succeeded(ReadClaim(ctx, f.store))))
+			succeeded(BeginEpoch(ctx, f.store, succeeded(ReadNewestMark(ctx, f.store))))
 			_, err := commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put("entry", nil)}})
 			committed <- err
 			return err
@@ -310,7 +310,7 @@ func TestACatalogThatLacksProvenEntriesIsSealed(t *testing.T) {
 func TestTheSealIsWrittenEvenIfItsCallerGivesUp(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
-		succeeded(BeginEpoch(t.Context(), f.store, succeeded(ReadClaim(t.Context(), f.store))))
+		succeeded(BeginEpoch(t.Context(), f.store, succeeded(ReadNewestMark(t.Context(), f.store))))
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		m.client.before.Store(new(func(catalog.Txn) error {
@@ -344,11 +344,11 @@ func TestANodeThatHasWatchedALaterGenerationStops(t *testing.T) {
 	})
 }
 
-func TestNothingIsAppendedInAnEraUntilAnImageHasIt(t *testing.T) {
+func TestNothingIsAppendedInAnEraUntilALogObjectHasIt(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		stored := make(chan struct{})
-		m.AwaitImagesWith(func(context.Context, catalog.Revision) error {
+		m.AwaitLogObjectsWith(func(context.Context, catalog.Revision) error {
 			<-stored
 			return nil
 		})
@@ -359,7 +359,7 @@ func TestNothingIsAppendedInAnEraUntilAnImageHasIt(t *testing.T) {
 		close(stored)
 		synctest.Wait()
 		if _, open := m.CurrentEra(); !open || m.appendIn(t.Context(), era) != nil {
-			t.Error("the image has not opened the era")
+			t.Error("the log object has not opened the era")
 		}
 	})
 }
@@ -382,7 +382,7 @@ func TestACatalogThatTakesNoWritesIsStillReadByANodeThatMakesRoom(t *testing.T) 
 	})
 }
 
-func TestACommitThatWasUnderWayDoesNotApplyToACatalogThatWasPutBack(t *testing.T) {
+func TestACommitThatWasUnderWayDoesNotApplyToACatalogThatWasRolledBack(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		era := succeeded(m.Era(t.Context()))
@@ -411,7 +411,7 @@ func TestAnIdleFleetHardlyAsksTheStoreAndStillStopsForARestore(t *testing.T) {
 		if requests.Load() > 15 {
 			t.Errorf("%d requests in a minute", requests.Load())
 		}
-		succeeded(BeginEpoch(t.Context(), f.store, succeeded(ReadClaim(t.Context(), f.store))))
+		succeeded(BeginEpoch(t.Context(), f.store, succeeded(ReadNewestMark(t.Context(), f.store))))
 		time.Sleep(2 * verifyEvery)
 		if seal := succeeded(catalog.Get(t.Context(), f.address, SealKey)); string(seal.Value) != SealLost {
 			t.Error("the catalog is not sealed")

@@ -100,9 +100,9 @@ func (c *Cluster) readFence(ctx context.Context) ([]catalog.Item, error) {
 	return slices.Concat(view.Ranges...), err
 }
 
-// mendFence reports whether one of the fence's items was damaged, and has been rewritten. That cannot
+// repairFence reports whether one of the fence's items was damaged, and has been rewritten. That cannot
 // wait for an operator, since the catalog itself compares the damaged bytes in every commit.
-func (c *Cluster) mendFence(ctx context.Context, items []catalog.Item) bool {
+func (c *Cluster) repairFence(ctx context.Context, items []catalog.Item) bool {
 	return c.reportDamage(items) && c.rewriteFence(ctx, items) == nil
 }
 

@@ -19,9 +19,9 @@ import (
 
 // A restore may run beside a cluster that is still alive. It must find every object for which that
 // cluster has told anybody anything. So it first stores end marks, then waits, and only then lists.
-// A node counts an object as stored only if a look found no end mark, and either
+// A node counts an object as stored only if a lease check found no end mark, and either
 //
-//   - the look began after the object was stored, which needs no clock, or
+//   - the check began after the object was stored, which needs no clock, or
 //   - it was less than a lease before, on the node's clock and on the store's.
 //
 // The second is the usual case, and costs the PUT no time. A clock that is wrong, or a store
@@ -37,12 +37,12 @@ const (
 	clockSamples       = 256
 	clockSamplesAtOnce = 32
 
-	// A restore stores all endMarks, so the absence of one would do. A look asks for absentMarks,
+	// A restore stores all endMarks, so the absence of one would do. A check asks for absentMarks,
 	// in case the store loses or hides one. It can choose, so no part of the store is needed.
 	endMarks    = 8
 	absentMarks = 2
-	// lookPatience is when a look turns to all the other names.
-	lookPatience = 250 * time.Millisecond
+	// widenCheckAfter is when a check turns to all the other names.
+	widenCheckAfter = 250 * time.Millisecond
 	// renewalTimeout ends a renewal that would come too late to cover anything.
 	renewalTimeout = leaseTime
 )
@@ -124,31 +124,31 @@ type moment struct {
 	store time.Time // zero if the store did not tell
 }
 
-// covers reports whether a PUT was answered within the lease of a look.
-func (look moment) covers(put moment) bool {
-	if look.store.IsZero() || put.store.IsZero() {
+// covers reports whether a PUT was answered within the lease of a check.
+func (check moment) covers(put moment) bool {
+	if check.store.IsZero() || put.store.IsZero() {
 		return false
 	}
-	// A date that is far behind the look's is from a server whose clock proves nothing.
-	return put.own.Sub(look.own) < leaseTime && put.store.Sub(look.store).Abs() < leaseTime
+	// A date that is far behind the check's is from a server whose clock proves nothing.
+	return put.own.Sub(check.own) < leaseTime && put.store.Sub(check.store).Abs() < leaseTime
 }
 
-// jumpedSince reports whether the two clocks disagree on how long ago an earlier look was.
-func (look moment) jumpedSince(earlier moment) bool {
-	if look.store.IsZero() || earlier.store.IsZero() {
+// jumpedSince reports whether the two clocks disagree on how long ago an earlier check was.
+func (check moment) jumpedSince(earlier moment) bool {
+	if check.store.IsZero() || earlier.store.IsZero() {
 		return false
 	}
-	return look.store.Sub(earlier.store)-look.own.Sub(earlier.own) >= leaseTime
+	return check.store.Sub(earlier.store)-check.own.Sub(earlier.own) >= leaseTime
 }
 
-// A lease is what a node remembers of its looks.
+// A lease is what a node remembers of its checks.
 type lease struct {
-	looks *catalog.Fresh[struct{}]
-	// prompt has the end marks that answered the last look. Only the look under way uses it.
+	checks *catalog.Fresh[struct{}]
+	// prompt has the end marks that answered the last check. Only the check under way uses it.
 	prompt []int
 
 	mu         sync.Mutex
-	last       moment             // when the newest look began that found no end mark
+	last       moment             // when the newest check began that found no end mark
 	holders    int                // Run, and the PUTs that are under way
 	endRenewal context.CancelFunc // nil unless one is under way
 	renewed    chan struct{}      // closed when that has ended
@@ -160,13 +160,13 @@ func (l *lease) covers(put moment) bool {
 	return l.last.covers(put)
 }
 
-func (l *lease) lastLook() time.Time {
+func (l *lease) lastCheck() time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.last.own
 }
 
-func (l *lease) wasRenewedWithin(d time.Duration) bool { return time.Since(l.lastLook()) < d }
+func (l *lease) wasRenewedWithin(d time.Duration) bool { return time.Since(l.lastCheck()) < d }
 
 // PutLeased is Leased for one PUT.
 func (c *Cluster) PutLeased(ctx context.Context, store objstore.Store, name string, data []byte) error {
@@ -178,17 +178,20 @@ func (c *Cluster) PutLeased(ctx context.Context, store objstore.Store, name stri
 func (c *Cluster) Leased(ctx context.Context, put func(context.Context) error) error {
 	c.lease.hold()
 	defer c.lease.release()
+	// A renewal that is due runs beside the PUT, so that it does not add to the wait.
 	renewed := c.lease.renew(ctx)
 	date, err := objstore.Dated(ctx, put)
 	if err != nil {
 		return err
 	}
 	stored := moment{own: time.Now(), store: date}
+	// The usual case: a check found no restore less than a lease ago. One that has begun since waits for longer than
+	// that before it lists the bucket, and so finds these objects.
 	if c.lease.covers(stored) {
 		return nil
 	}
 
-	// After an idle time the PUT may have been quicker than the look beside it.
+	// After an idle time the PUT may have been quicker than the check beside it.
 	select {
 	case <-renewed:
 	case <-ctx.Done():
@@ -197,7 +200,9 @@ func (c *Cluster) Leased(ctx context.Context, put func(context.Context) error) e
 	if c.lease.covers(stored) {
 		return nil
 	}
-	return c.lease.lookNow(ctx)
+	// The clocks prove nothing, so check once more. If no restore has begun even now, any that does comes after the
+	// PUT.
+	return c.lease.checkNow(ctx)
 }
 
 // ConfirmEpoch returns nil if the bucket has answered within the last seconds, and had no end mark.
@@ -207,19 +212,19 @@ func (c *Cluster) ConfirmEpoch(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	return c.lease.lookNow(ctx)
+	return c.lease.checkNow(ctx)
 }
 
 // HoldsLease reports whether ConfirmEpoch would return nil at once.
 func (c *Cluster) HoldsLease() bool { return c.lease.wasRenewedWithin(leaseTime) }
 
-// lookNow returns nil if a look that began after the call has found no end mark.
-func (l *lease) lookNow(ctx context.Context) error {
-	_, err := l.looks.Get(ctx)
+// checkNow returns nil if a check that began after the call has found no end mark.
+func (l *lease) checkNow(ctx context.Context) error {
+	_, err := l.checks.Get(ctx)
 	return err
 }
 
-// renew begins a look if one is due. The result is closed once no renewal is under way.
+// renew begins a check if one is due. The result is closed once no renewal is under way.
 func (l *lease) renew(ctx context.Context) <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -233,7 +238,7 @@ func (l *lease) renew(ctx context.Context) <-chan struct{} {
 	l.renewed = renewed
 	go func() {
 		defer cancel()
-		_ = l.lookNow(renewal) // whoever then lacks the lease looks again
+		_ = l.checkNow(renewal) // whoever then lacks the lease checks again
 
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -259,19 +264,20 @@ func (l *lease) release() {
 	}
 }
 
-func newLease(look func(context.Context) error) *lease {
+func newLease(check func(context.Context) error) *lease {
 	l := &lease{renewed: make(chan struct{})}
 	close(l.renewed)
-	l.looks = catalog.NewFresh(func(ctx context.Context) (struct{}, error) { return struct{}{}, look(ctx) })
+	l.checks = catalog.NewFresh(func(ctx context.Context) (struct{}, error) { return struct{}{}, check(ctx) })
 	l.prompt = anyEndMarks()
 	return l
 }
 
 func anyEndMarks() []int { return rand.Perm(endMarks)[:absentMarks] }
 
-// lookForEnd renews the lease, or stops the node if a restore has ended its epoch.
-func (c *Cluster) lookForEnd(ctx context.Context) error {
+// checkForEnd renews the lease, or stops the node if a restore has ended its epoch.
+func (c *Cluster) checkForEnd(ctx context.Context) error {
 	l := c.lease
+	// The lease counts from before the request. A restore may begin while a slow answer is on its way.
 	began := time.Now()
 	date, err := c.findEndMarksAbsent(objstore.Foreground(ctx), &l.prompt)
 	if errors.Is(err, errEnded) {
@@ -279,13 +285,13 @@ func (c *Cluster) lookForEnd(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("making sure that no restore has begun: %w", err)
 	}
-	look := moment{own: began, store: date}
+	check := moment{own: began, store: date}
 
 	l.mu.Lock()
 	earlier := l.last
 	l.mu.Unlock()
-	// This machine may have been frozen, or put back to a snapshot together with the catalog's.
-	if look.jumpedSince(earlier) {
+	// This machine may have been frozen, or rolled back to a snapshot together with the catalog's.
+	if check.jumpedSince(earlier) {
 		if err := c.stopIfFinal(c.Verify(ctx)); err != nil {
 			return err
 		}
@@ -293,7 +299,7 @@ func (c *Cluster) lookForEnd(ctx context.Context) error {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.last = look
+	l.last = check
 	return nil
 }
 
@@ -328,7 +334,7 @@ func (c *Cluster) findEndMarksAbsent(ctx context.Context, prompt *[]int) (time.T
 		ask(number)
 	}
 
-	widen := time.NewTimer(lookPatience)
+	widen := time.NewTimer(widenCheckAfter)
 	defer widen.Stop()
 	var absent []int
 	var dates []time.Time
@@ -343,11 +349,13 @@ func (c *Cluster) findEndMarksAbsent(ctx context.Context, prompt *[]int) (time.T
 		case a := <-answers:
 			switch {
 			case a.err == nil:
+				// One end mark is proof of a restore. Only their absence needs more than one answer.
 				return time.Time{}, errEnded
 			case errors.Is(a.err, objstore.ErrNotFound):
 				absent = append(absent, a.number)
 				dates = append(dates, a.date)
 			case failures == endMarks-absentMarks:
+				// Too few names are left that could be found absent.
 				return time.Time{}, a.err
 			default:
 				failures++

@@ -33,12 +33,14 @@ func (s leaseScene) countsAfterARestore(put func(context.Context) error) error {
 
 // The server falls behind only once the restore has begun, or answers none of its requests.
 func TestAFrozenNodesPutDoesNotCountThoughAStoreServerIsTenSecondsBehind(t *testing.T) {
-	const image = chain.ImageFolder + "late"
+	const logObject = chain.LogObjectFolder + "late"
 	for folder, put := range map[string]func(leaseScene) error{
-		chain.NoteFolder: func(s leaseScene) error { return s.PutNote(s.t.Context(), s.link, 100, []byte("some commits")) },
-		chain.ImageFolder: func(s leaseScene) error {
-			return s.PutImage(s.t.Context(), 100, []string{image}, func(ctx context.Context) error {
-				return s.Leased(ctx, func(ctx context.Context) error { return objstore.Create(ctx, s.link, image, []byte("some changes")) })
+		chain.OffsetRecordFolder: func(s leaseScene) error { return s.PutOffsetRecord(s.t.Context(), s.link, 100, []byte("some commits")) },
+		chain.LogObjectFolder: func(s leaseScene) error {
+			return s.PutLogObject(s.t.Context(), 100, []string{logObject}, func(ctx context.Context) error {
+				return s.Leased(ctx, func(ctx context.Context) error {
+					return objstore.Create(ctx, s.link, logObject, []byte("some changes"))
+				})
 			})
 		},
 	} {
@@ -170,13 +172,15 @@ func TestAFrozenNodesPutDoesNotCountThoughTheStoreDatesItsStart(t *testing.T) {
 	}
 }
 
-func TestAStoreThatDatesTheEndOfAPutIsSparedTheLookAfterIt(t *testing.T) {
+func TestAStoreThatDatesTheEndOfAPutIsSparedTheLeaseCheckAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newLeaseScene(t)
 		store := datingStore(t, false, func() time.Duration { return 0 })
 		store.ProveDates(t.Context())
 		succeeded(0, s.put())
-		s.link.SetHook(func(context.Context, objstore.Call, func() error) error { return errors.New("the node has looked") })
+		s.link.SetHook(func(context.Context, objstore.Call, func() error) error {
+			return errors.New("the node has checked its lease")
+		})
 		if err := s.PutLeased(t.Context(), store, "log/next", nil); err != nil {
 			t.Error(err)
 		}

@@ -48,7 +48,7 @@ func succeeded[T any](v T, err error) T {
 func (s leaseScene) put() error { return s.PutLeased(s.t.Context(), s.link, "log/"+s.NewName(), nil) }
 
 func (s leaseScene) beginRestore() Epoch {
-	return succeeded(BeginEpoch(s.t.Context(), s.bucket, succeeded(ReadClaim(s.t.Context(), s.bucket))))
+	return succeeded(BeginEpoch(s.t.Context(), s.bucket, succeeded(ReadNewestMark(s.t.Context(), s.bucket))))
 }
 
 // slowestPut returns the longest that one of a minute's PUTs takes.
@@ -93,7 +93,7 @@ func TestTheLeaseNeedsNoListingAndNoOneName(t *testing.T) {
 				}
 				return do()
 			})
-			if slowest := s.slowestPut(); slowest > lookPatience+storeTakes {
+			if slowest := s.slowestPut(); slowest > widenCheckAfter+storeTakes {
 				t.Errorf("a PUT took %v", slowest)
 			}
 			if slowest := s.slowestPut(); slowest != storeTakes {
@@ -152,7 +152,7 @@ func TestAPutThatIsHeldUpDuringARestoreDoesNotCount(t *testing.T) {
 	}
 }
 
-func TestAPutThatTheStoreDoesNotDateIsFollowedByALook(t *testing.T) {
+func TestAPutThatTheStoreDoesNotDateIsFollowedByALeaseCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newLeaseScene(t)
 		undated := func(context.Context) error { return s.link.Put(t.Context(), "log/undated", nil) }
@@ -190,8 +190,8 @@ func TestARestoreEndsTheEpochsThatAKilledOneLeftOpen(t *testing.T) {
 	})
 }
 
-// All machines but the store's are put back to a snapshot, with their memory. So no node has been absent.
-func TestANodeThatIsPutBackTogetherWithItsCatalogStoresNothing(t *testing.T) {
+// All machines but the store's are rolled back to a snapshot, with their memory. So no node has been absent.
+func TestANodeThatIsRolledBackTogetherWithItsCatalogStoresNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newLeaseScene(t)
 		succeeded(0, s.put())

@@ -128,11 +128,11 @@ func (e evidence) lacksCopies(epoch uint16) bool {
 	return named != 0 && 0 < copies && copies < markCopies
 }
 
-// replacePatience is ample for four slow requests to the store in a row. Nobody waits for them.
-const replacePatience = time.Minute
+// replaceTimeout is ample for four slow requests to the store in a row. Nobody waits for them.
+const replaceTimeout = time.Minute
 
 // replaceLostCopies runs until ctx ends, so that losses do not add up. It makes a new mark:
-// a copy of the named one could land in a bucket that was put back meanwhile, and vouch for it.
+// a copy of the named one could land in a bucket that was rolled back meanwhile, and make it pass for current.
 func (c *Cluster) replaceLostCopies(ctx context.Context) {
 	for {
 		select {
@@ -141,7 +141,7 @@ func (c *Cluster) replaceLostCopies(ctx context.Context) {
 		case <-c.thinned:
 		}
 		// The first listing may only have been made while the copies were being stored.
-		try, cancel := context.WithTimeout(ctx, replacePatience)
+		try, cancel := context.WithTimeout(ctx, replaceTimeout)
 		if e, err := c.verify(try); err == nil && e.lacksCopies(c.identity.Epoch) {
 			_ = c.Mark(try) // or after the next Verify
 		}
@@ -157,7 +157,7 @@ const keptMarks = 2 * markCopies
 const maxLightMarks = 20
 
 // MarkLightly is Mark for the sweep, which calls it before it deletes anything, and also in an idle cluster. If nothing
-// has been stamped since the newest mark, no image has been stored either. One copy then does, which the catalog never names.
+// has been stamped since the newest mark, no log object has been stored either. One copy then does, which the catalog never names.
 func (c *Cluster) MarkLightly(ctx context.Context) error {
 	seen, err := c.verify(ctx)
 	if err != nil {
@@ -266,7 +266,7 @@ func (c *Cluster) storeMark(ctx context.Context, seen evidence) (naming catalog.
 	if err != nil {
 		return naming, err
 	}
-	// The PUTs may have waited for so long that they landed in a bucket which was put back meanwhile.
+	// The PUTs may have waited for so long that they landed in a bucket which was rolled back meanwhile.
 	after, err := c.verify(ctx)
 	switch {
 	case err != nil:

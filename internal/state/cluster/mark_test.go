@@ -11,7 +11,7 @@ import (
 	"github.com/tarnhq/tarn/test/catalogtest"
 )
 
-func TestTheMarksOfAnIdleClusterAreCheapAndStillShowACatalogThatWasPutBack(t *testing.T) {
+func TestTheMarksOfAnIdleClusterAreCheapAndStillShowACatalogThatWasRolledBack(t *testing.T) {
 	const passes = 200
 	cat, bucket := catalog.NewMemory(), objstore.NewMemory()
 	link := objstore.NewFaulty(bucket, 1)

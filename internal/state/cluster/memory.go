@@ -8,7 +8,7 @@ import (
 )
 
 // A memory is what a node never unlearns, and holds all its writes to. A watch can tell of it at any
-// time: a paused node hears of a lost history even after it has checked the catalog that was put back.
+// time: a paused node hears of a lost history even after it has checked the catalog that was rolled back.
 // So whenever a node is held up, by the fence or between two eras, it makes sure that the catalog has it too.
 type memory struct {
 	stamp catalog.Revision

@@ -23,7 +23,7 @@ func TestANodeThatHearsLateOfALostStampSealsTheCatalog(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		m := f.start(1)
 		f.hearLate(m, stampKey)
-		err := m.Stamp(t.Context()) // as for the era's image
+		err := m.Stamp(t.Context()) // as for the era's log object
 		if !errors.Is(err, ErrMismatch) {
 			t.Errorf("a stamp got %v", err)
 		}

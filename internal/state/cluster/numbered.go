@@ -18,7 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// Marks and images give away a catalog that was rolled back, but only a listing finds them, and that may be stale.
+// Marks and log objects give away a catalog that was rolled back, but only a listing finds them, and that may be stale.
 // So the stamps that something confirmed rests on are also stored under consecutive numbers, and the
 // catalog has a recent number. "Has this catalog had a future?" is then a GET of the next.
 //
@@ -137,8 +137,8 @@ func (c *Cluster) updateNumbered(ctx context.Context, change func(*numbered) boo
 	}
 }
 
-// mendNumbered replaces a damaged value by what the bucket lists.
-func (c *Cluster) mendNumbered(ctx context.Context) error {
+// repairNumbered replaces a damaged value by what the bucket lists.
+func (c *Cluster) repairNumbered(ctx context.Context) error {
 	value, revision, err := c.readNumbered(ctx, c.Catalog(), c.store)
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ const (
 
 // VisitAnyLevel is Visit for a tool that also works on a cluster which has yet to be upgraded.
 func VisitAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
-	if _, err := ReadClaim(ctx, store); err != nil {
+	if _, err := ReadNewestMark(ctx, store); err != nil {
 		return nil, err
 	}
 	c, err := joinAnyLevel(ctx, cat, store)

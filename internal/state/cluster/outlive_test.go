@@ -27,7 +27,7 @@ func withNode(t *testing.T, play func(t *testing.T, f *fleet, m *member, told *a
 	})
 }
 
-// Its caches and its waits for the transcript would take the new history's revisions for the lost one's.
+// Its caches and its waits for the catalog log would take the new history's revisions for the lost one's.
 func TestANodeThatHasSeenALostRevisionAnswersNothingMore(t *testing.T) {
 	withNode(t, func(t *testing.T, f *fleet, m *member, told *atomic.Bool) {
 		old := catalogtest.Copy(t, f.address.current())
@@ -63,7 +63,7 @@ func TestABreakOrASilenceEndsNoRun(t *testing.T) {
 	})
 }
 
-// None of them will stamp. Had they taken turns, one would end in each checkerPatience.
+// None of them will stamp. Had they taken turns, one would end in each checkerTimeout.
 func TestNodesDoNotWaitForEachOtherToEndTheirRuns(t *testing.T) {
 	withNode(t, func(t *testing.T, f *fleet, _ *member, _ *atomic.Bool) {
 		f.start(9)
@@ -72,7 +72,7 @@ func TestNodesDoNotWaitForEachOtherToEndTheirRuns(t *testing.T) {
 		}
 		f.restartCatalog()
 
-		ctx, cancel := context.WithTimeout(t.Context(), checkerPatience)
+		ctx, cancel := context.WithTimeout(t.Context(), checkerTimeout)
 		defer cancel()
 		var reads sync.WaitGroup
 		for i, m := range f.nodes {
@@ -86,13 +86,13 @@ func TestNodesDoNotWaitForEachOtherToEndTheirRuns(t *testing.T) {
 	})
 }
 
-// After a restart of the catalog no node runs, so every knock goes unanswered.
-func TestAnUnansweredKnockIsNoAbsence(t *testing.T) {
+// After a restart of the catalog no node runs, so every mark request goes unanswered.
+func TestAnUnansweredMarkRequestIsNoAbsence(t *testing.T) {
 	withNode(t, func(t *testing.T, f *fleet, m *member, _ *atomic.Bool) {
 		m.link.CutOff(true)
 		joining := succeeded(Join(t.Context(), f.address, f.store))
 		var checks atomic.Int64
-		joining.CheckWhenInDoubt(func(context.Context) error {
+		joining.SetRollbackCheck(func(context.Context) error {
 			checks.Add(1)
 			return nil
 		})

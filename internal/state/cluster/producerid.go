@@ -15,7 +15,7 @@ import (
 // The counter is outside the cluster's prefix, which every node watches.
 const producerCounterKey = "producer-ids"
 
-var counterKeys = twins{producerCounterKey, producerCounterKey + "-copy"}
+var counterKeys = keyPair{producerCounterKey, producerCounterKey + "-copy"}
 
 // CounterKeys hold the counter of producer ids.
 var CounterKeys = counterKeys.ranges()
@@ -30,7 +30,7 @@ const (
 	maxIDBackoff = 200 * time.Millisecond
 )
 
-// idsSkippedByEra is far more than can be taken in the seconds that a catalog may be put back by.
+// idsSkippedByEra is far more than can be taken in the seconds that a catalog may be rolled back by.
 // An epoch has room for eight million such skips.
 const idsSkippedByEra = 1 << 24
 
@@ -42,8 +42,8 @@ const IDBlockLife = 10 * time.Second
 var counterFormat = envelope.Format{Tag: "PI", Version: 1}
 
 // ProducerIDs hands out ids that are unique in the cluster. Each contains the
-// cluster's epoch, so that a restored counter cannot repeat one. Nor can one that was put back:
-// ids are taken only in an era that an image has, so either the catalog is refused, or
+// cluster's epoch, so that a restored counter cannot repeat one. Nor can one that was rolled back:
+// ids are taken only in an era that a log object has, so either the catalog is refused, or
 // it is still in that era, and the next begins by skipping ids.
 type ProducerIDs struct {
 	cluster *Cluster

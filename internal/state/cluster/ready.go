@@ -28,12 +28,12 @@ func (c *Cluster) Ready() error {
 	if c.void.Load() {
 		return c.whyVoid()
 	}
-	if !c.doubts.needsCheck(toServe) && c.mayServe() {
+	if !c.verifier.needsCheck(toServe) && c.mayServe() {
 		return nil
 	}
 	era, _ := c.CurrentEra()
 	if last := c.obstacle.Load(); last != nil && last.era == era {
-		return fmt.Errorf("%w: %w", errLapsed, last.err)
+		return fmt.Errorf("%w: %w", errUnverified, last.err)
 	}
-	return errLapsed
+	return errUnverified
 }

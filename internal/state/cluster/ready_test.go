@@ -24,8 +24,8 @@ func TestANodeIsNotReadyWhileItsCheckOfTheBucketHangs(t *testing.T) {
 	withNode(t, func(t *testing.T, f *fleet, m *member, _ *atomic.Bool) {
 		succeeded(0, m.Ready())
 		storeIsBack := make(chan struct{})
-		m.doubts.apply(func(*trust) {
-			m.doubts.check = func(ctx context.Context) error {
+		m.verifier.apply(func(*trust) {
+			m.verifier.check = func(ctx context.Context) error {
 				select {
 				case <-storeIsBack:
 					return nil
@@ -36,7 +36,7 @@ func TestANodeIsNotReadyWhileItsCheckOfTheBucketHangs(t *testing.T) {
 		})
 		f.restartCatalog()
 		holdRead(t, m)
-		if err := m.Ready(); !errors.Is(err, errLapsed) {
+		if err := m.Ready(); !errors.Is(err, errUnverified) {
 			t.Errorf("while it checks: %v", err)
 		}
 		time.Sleep(checkTimeout) // of simulated time
@@ -58,7 +58,7 @@ func TestANodeIsNotReadyWhileItRollsForward(t *testing.T) {
 		f.rollTakes.Store(int64(time.Minute))
 		f.restartCatalog()
 		holdRead(t, m)
-		if err := m.Ready(); !errors.Is(err, errLapsed) {
+		if err := m.Ready(); !errors.Is(err, errUnverified) {
 			t.Errorf("while it rolls forward: %v", err)
 		}
 		succeeded(m.Catalog().Read(t.Context(), catalog.Latest))

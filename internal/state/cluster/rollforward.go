@@ -17,10 +17,10 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// A lapse is cleared in one of two ways.
+// A disconnect is cleared in one of two ways.
 //
-// The cheap one: the node writes questionKey, and any node without a lapse writes answerKey. That one has
-// heard from the catalog all along, so nothing was put back. This is all that a start or a stall costs.
+// The cheap one: the node writes questionKey, and any node without a disconnect writes answerKey. That one has
+// heard from the catalog all along, so nothing was rolled back. This is all that a start or a stall costs.
 //
 // If nobody answers, one node rolls forward for all. It ends the era by writing rollingKey, commits the claims
 // in the bucket that follow on from the catalog's entries, begins the next era, and answers the question. Whatever
@@ -32,22 +32,22 @@ const (
 )
 
 const (
-	// vouchPatience is how long a question waits for its answer, and rollerPatience how long the node that
+	// confirmTimeout is how long a question waits for its answer, and rollerTimeout how long the node that
 	// rolls forward may give no sign before another joins in. Both grow by slowCalls of the slowest call to the catalog.
-	vouchPatience  = time.Second
-	rollerPatience = 2 * time.Second
+	confirmTimeout = time.Second
+	rollerTimeout  = 2 * time.Second
 	slowCalls      = 8
 	// rollerSignEvery is how often that node rewrites rollingKey.
 	rollerSignEvery = 500 * time.Millisecond
-	// vouchSpread lets the first answer reach the other nodes before most of them send theirs.
-	vouchSpread = 200 * time.Millisecond
+	// confirmSpread lets the first answer reach the other nodes before most of them send theirs.
+	confirmSpread = 200 * time.Millisecond
 	// excuseAfter is how long a catalog may answer reads and fail writes before it
 	// counts as full. A compactor then goes on, to make room. Other nodes say why they wait.
 	excuseAfter = 5 * time.Second
 )
 
 // ErrLacksEntries is a RollForward's finding that the catalog has lost more than claims can replace.
-var ErrLacksEntries = fmt.Errorf("the bucket tells of entries that the catalog lacks, as after a put-back, so it needs `tarn restore`: %w", ErrMismatch)
+var ErrLacksEntries = fmt.Errorf("the bucket tells of entries that the catalog lacks, as after a rollback, so it needs `tarn restore`: %w", ErrMismatch)
 
 // A RollForward commits the stored claims of an era that follow on from the bands' newest entries. No sequencer commits
 // meanwhile, but another RollForward may. It must list before it commits, and make all calls under ctx: any other waits for it to end.
@@ -56,7 +56,7 @@ type RollForward func(ctx context.Context, era Era, commit CommitFunc) error
 // A CommitFunc is Cluster.Commit with further conditions.
 type CommitFunc func(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error)
 
-// RollForwardWith gives c the means to clear a lapse. It has none until Introduce or CatchUp.
+// RollForwardWith gives c the means to clear a disconnect. It has none until Introduce or CatchUp.
 func (c *Cluster) RollForwardWith(roll RollForward) {
 	c.eras.mu.Lock()
 	defer c.eras.mu.Unlock()
@@ -77,14 +77,14 @@ func (c *Cluster) CatchUp(ctx context.Context, alone bool) error {
 	}
 	c.alone.Store(alone)
 	defer c.alone.Store(false)
-	c.doubts.apply((*trust).beginClearing)
-	return c.settleLapses(ctx)
+	c.verifier.apply((*trust).beginClearing)
+	return c.awaitCleared(ctx)
 }
 
-// A quest is how far a node has got with its newest lapse, or with waiting for the next era.
+// A quest is how far a node has got with its newest disconnect, or with waiting for the next era.
 type quest struct {
-	lapse      int
-	returnedAt catalog.Revision // of a read that began after the lapse
+	disconnect int
+	returnedAt catalog.Revision // of a read that began after the disconnect
 	question   catalog.Revision // of one that was asked after that
 
 	sign   catalog.Revision // the newest write of a node that answers or rolls forward
@@ -98,10 +98,10 @@ type quest struct {
 	spokeFor string
 }
 
-// secureEra works on this node's lapse, and on an era that has ended, until done.
+// secureEra works on this node's disconnect, and on an era that has ended, until done.
 func (c *Cluster) secureEra(ctx context.Context, done func() bool) error {
-	ctx = despiteLapse(ctx)
-	for pause := minEvidencePause; !done(); pause = min(2*pause, vouchSpread) {
+	ctx = whileUnverified(ctx)
+	for pause := minEvidencePause; !done(); pause = min(2*pause, confirmSpread) {
 		select {
 		case c.eras.busy <- struct{}{}:
 		case <-ctx.Done():
@@ -134,16 +134,18 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	if err := c.settle(ctx, toServe); err != nil {
 		return err
 	}
-	lapse, generation, began := c.doubts.countLapses(), c.Generation(), time.Now()
+	disconnect, generation, began := c.verifier.countDisconnects(), c.Generation(), time.Now()
 	known := c.recall()
 	keys, revision, err := c.readEraKeys(ctx)
-	if err != nil || c.doubts.countLapses() != lapse {
-		return err // the answer may be from before the newest lapse
+	if err != nil || c.verifier.countDisconnects() != disconnect {
+		return err // the answer may be from before the newest disconnect
 	}
-	if q.lapse != lapse {
-		*q = quest{lapse: lapse, returnedAt: revision, signAt: time.Now(), failingSince: q.failingSince}
+	// A question or an answer from before this disconnect says nothing about it, so the node starts over.
+	if q.disconnect != disconnect {
+		*q = quest{disconnect: disconnect, returnedAt: revision, signAt: time.Now(), failingSince: q.failingSince}
 	}
 	q.slowest = max(q.slowest, min(time.Since(began), slowAnswer))
+	// Any of these writes shows that some node is at work, and starts this one's timeout anew.
 	if sign := max(keys.begun, keys.rolling.Revision, keys.answer); sign != q.sign {
 		q.sign = sign
 		q.signAt = time.Now()
@@ -156,6 +158,7 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 		return err
 	}
 
+	// Another node has found that the catalog lacks more than can be rolled forward.
 	if keys.lost {
 		c.void.Store(true)
 		c.stop(c.whyLost())
@@ -165,30 +168,34 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 	answered := q.question != 0 && keys.answer > q.question
 	// A catalog that waits to be accepted has taken no events in its epoch.
 	if answered || keys.sealed {
-		c.doubts.resolve(func(t *trust) { t.clear(lapse) })
+		c.verifier.resolve(func(t *trust) { t.clear(disconnect) })
 		q.failingSince = time.Time{}
 	}
+	// Some node is rolling forward, and waits to hear what this one saw committed.
 	if !keys.isOpen() && !keys.sealed {
 		c.giveWord(ctx, keys.rolling.Value)
 	}
-	lapsed := c.doubts.hasLapsed()
-	patience := slowCalls * q.slowest
+	unverified := c.verifier.isUnverified()
+	timeout := slowCalls * q.slowest
 	switch {
-	case lapsed && keys.isOpen() && c.nobodyCanAnswer(keys):
+	case unverified && keys.isOpen() && c.nobodyCanAnswer(keys):
+		// No node has confirmed the catalog since it restarted, or this one has started alone.
 		return c.rollForward(ctx, keys)
-	case lapsed && q.question == 0:
+	case unverified && q.question == 0:
+		// Try the cheap way first: ask whether some node has been connected all along.
 		return c.ask(ctx, keys)
-	case time.Since(q.failedAt) < rollerPatience+vouchPatience:
+	case time.Since(q.failedAt) < rollerTimeout+confirmTimeout:
 		// Another node may fare better, so it gets the first try.
-	case !keys.isOpen() && time.Since(q.signAt) > rollerPatience+patience,
-		keys.isOpen() && lapsed && time.Since(q.signAt) > vouchPatience+patience:
+	case !keys.isOpen() && time.Since(q.signAt) > rollerTimeout+timeout,
+		keys.isOpen() && unverified && time.Since(q.signAt) > confirmTimeout+timeout:
+		// Either the node that rolls forward has fallen silent, or nobody has answered the question.
 		return c.rollForward(ctx, keys)
 	}
 	return nil
 }
 
 // verifyGeneration stops a node whose watch has told it of a later one than the catalog has. The fence would refuse
-// all its writes, those that clear a lapse too. It seals nothing, since damage also reads as zero.
+// all its writes, those that clear a disconnect too. It seals nothing, since damage also reads as zero.
 func (c *Cluster) verifyGeneration(known, read Generation) error {
 	if read >= known {
 		return nil
@@ -246,7 +253,7 @@ func (c *Cluster) tryWrite(ctx context.Context, write catalog.Op, conds ...catal
 	case !errors.Is(err, ErrReadOnly) && time.Since(q.failingSince) <= excuseAfter:
 		// It may pass.
 	case c.acceptsExcuse():
-		c.doubts.resolve(func(t *trust) { t.excuse(t.lapses) })
+		c.verifier.resolve(func(t *trust) { t.excuse(t.disconnects) })
 	default:
 		err = fmt.Errorf("the catalog takes no writes, so it cannot be given the changes that it may lack: %w", err)
 		c.noteObstacle(ctx, err)
@@ -260,11 +267,13 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	if c.eras.means() == nil {
 		return nil // a tool whose bucket may be a copy leaves it to the nodes
 	}
-	lapse := c.eras.quest.lapse
-	// A catalog from before the newest image cannot be mended by claims.
-	if err := c.SettleDoubts(ctx); err != nil {
+	disconnect := c.eras.quest.disconnect
+	// A catalog from before the newest log object cannot be repaired by claims.
+	if err := c.AwaitVerified(ctx); err != nil {
 		return err
 	}
+	// Writing rollingKey ends the era: from then on no sequencer can append. A node that joins a roll-forward keeps
+	// its token. The write fails if an answer has come meanwhile, since there may then be nothing left to do.
 	token := keys.rolling.Value
 	if keys.isOpen() {
 		token = []byte(cryptorand.Text())
@@ -275,13 +284,16 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 		return err
 	}
 
+	// The roll-forward waits a while for every broker's word, and this node may be one of them.
 	c.giveWord(ctx, token)
 
-	// Nodes that roll forward side by side share the token. So none undoes another's work, however slow all are.
+	// Every commit of a roll-forward requires the same era and token, so none lands once the next era has begun.
+	// Nodes that roll forward side by side share the token, so none undoes another's work, however slow all are.
+	// After a new disconnect nothing more is sent: the catalog may be another than the one that was read.
 	commit := func(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
 		txn.If = append([]catalog.Cond{sameEra, catalog.Equal(rollingKey, token)}, txn.If...)
 		txn.Replaces = true // a catalog that is nearly full gets no room until nodes serve again
-		return c.Commit(WithVeto(ctx, func(context.Context) error { return c.noLapseAfter(lapse) }), oldest, txn)
+		return c.Commit(WithVeto(ctx, func(context.Context) error { return c.noDisconnectAfter(disconnect) }), oldest, txn)
 	}
 	err = c.commitClaims(ctx, eraOf(c.identity.Epoch, keys.begun), commit, sign)
 	if err == nil {
@@ -294,8 +306,9 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	}
 	switch {
 	case errors.Is(err, ErrLacksEntries):
+		// To serve would give the lost entries' offsets out again. So seal the catalog, which stops every node.
 		return c.Abandon(ctx, err)
-	case errors.Is(err, catalog.ErrConflict), errors.Is(err, errLapsed):
+	case errors.Is(err, catalog.ErrConflict), errors.Is(err, errUnverified):
 		return nil // the next read tells what is left to do
 	case err != nil:
 		c.eras.quest.failedAt = time.Now()
@@ -308,13 +321,15 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	if _, _, err := c.readEraKeys(ctx); err != nil {
 		return err
 	}
-	c.doubts.resolve(func(t *trust) { t.clear(lapse) })
+	c.verifier.resolve(func(t *trust) { t.clear(disconnect) })
 	_ = c.answer(ctx) // or Run does, which a node that is starting has yet to call
 	return nil
 }
 
 // beginEra ends the time between two, in which no producer id is taken.
 func (c *Cluster) beginEra(ctx context.Context, commit CommitFunc) error {
+	// A catalog that was rolled back has forgotten the last producer ids that it gave out. The transaction that opens
+	// the era skips those, so no two producers share one.
 	skip, err := c.skipProducerIDs(ctx)
 	if err != nil {
 		return err
@@ -323,9 +338,9 @@ func (c *Cluster) beginEra(ctx context.Context, commit CommitFunc) error {
 	return err
 }
 
-func (c *Cluster) noLapseAfter(lapse int) error {
-	if c.doubts.countLapses() != lapse {
-		return errLapsed
+func (c *Cluster) noDisconnectAfter(disconnect int) error {
+	if c.verifier.countDisconnects() != disconnect {
+		return errUnverified
 	}
 	return nil
 }
@@ -351,12 +366,12 @@ func (c *Cluster) commitClaims(ctx context.Context, era Era, commit CommitFunc, 
 	})
 	signs.Go(func() { canList.Store(c.stopIfFinal(c.Verify(ctx)) == nil) })
 
-	// Nobody knows whether the claims were stored within a lease. A look after their listing shows as much.
-	look := sync.OnceValue(func() error { return c.lease.lookNow(ctx) })
-	turn := make(chan struct{}, 1) // waiting on look's own mutex would stop simulated time
+	// Nobody knows whether the claims were stored within a lease. A check after their listing shows as much.
+	check := sync.OnceValue(func() error { return c.lease.checkNow(ctx) })
+	turn := make(chan struct{}, 1) // waiting on check's own mutex would stop simulated time
 	err := c.eras.means()(ctx, era, func(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
 		turn <- struct{}{}
-		err := look()
+		err := check()
 		<-turn
 		if err != nil {
 			return catalog.Result{}, err
@@ -366,13 +381,14 @@ func (c *Cluster) commitClaims(ctx context.Context, era Era, commit CommitFunc, 
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// answer vouches for the catalog, if a question waits and this node has no lapse.
+// answer confirms that the catalog was not rolled back, if a question waits and this node has no disconnect.
 func (c *Cluster) answer(ctx context.Context) error {
 	known := c.eras.current()
 	if known.question.Revision <= known.answer {
 		return nil
 	}
-	_, err := c.Commit(c.unlessLapsed(ctx), NoObjects, catalog.Txn{
+	// The answer names the question's random bytes. So one that a paused node sends late confirms no later question.
+	_, err := c.Commit(c.onlyIfVerified(ctx), NoObjects, catalog.Txn{
 		If:   []catalog.Cond{catalog.Equal(questionKey, known.question.Value), catalog.Unchanged(answerKey, known.answer)},
 		Then: []catalog.Op{catalog.Put(answerKey, nil)},
 
@@ -392,7 +408,7 @@ func (c *Cluster) answerQuestions(ctx context.Context) {
 			return
 		case <-c.eras.asked:
 		}
-		if backoff.Sleep(ctx, rand.N(vouchSpread)) == nil && c.answer(ctx) != nil {
+		if backoff.Sleep(ctx, rand.N(confirmSpread)) == nil && c.answer(ctx) != nil {
 			wake.Notify(c.eras.asked)
 		}
 	}

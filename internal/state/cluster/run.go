@@ -43,13 +43,13 @@ func (c *Cluster) IsOfEarlierRun(revision catalog.Revision) bool { return revisi
 
 // keepToOneRun has onRestart called when c's run ends. It fails if c has met two runs already.
 func (c *Cluster) keepToOneRun(onRestart func()) (err error) {
-	c.doubts.apply(func(t *trust) {
+	c.verifier.apply(func(t *trust) {
 		if t.changedRun {
 			err = fmt.Errorf("while joining: %w", ErrRestarted)
 			return
 		}
 		t.oneRun = true
-		c.doubts.endRun = func() { c.endRun(onRestart) }
+		c.verifier.endRun = func() { c.endRun(onRestart) }
 	})
 	return err
 }

@@ -24,7 +24,7 @@ var (
 	ErrReadOnly = errors.New("the catalog was restored, and the cluster is read-only until an operator accepts what was lost (see docs/operate/recovery.md)")
 
 	// ErrBehindDamage says that the bucket has a change, but that a restore would not get as far.
-	ErrBehindDamage = errors.New("a restore would go back to before a damaged value that no image has (see docs/operate/recovery.md)")
+	ErrBehindDamage = errors.New("a restore would go back to before a damaged value that no log object has (see docs/operate/recovery.md)")
 
 	errLost = fmt.Errorf("the catalog has lost writes, and needs `tarn restore`: %w", ErrMismatch)
 )
@@ -70,17 +70,21 @@ func (c *Cluster) send(ctx context.Context, txn catalog.Txn) (catalog.Result, er
 	case c.ReadOnly():
 		return catalog.Result{}, ErrReadOnly
 	}
+	// This is taken before the request. Answers to other requests may overtake this one, and prove nothing against
+	// it.
 	seen := c.seen.Load()
 	result, err := c.catalog.Commit(ctx, txn)
 	if err != nil {
 		return result, err
 	}
+	// A write gets a revision that no earlier answer has had. If this one has not, the catalog has been rolled back.
 	if result.Revision <= catalog.Revision(seen) && txn.Revised(result) {
 		err = c.condemn(ctx, result.Revision-1, catalog.Revision(seen))
 	} else {
 		err = c.saw(ctx, result.Revision, catalog.Revision(seen))
 	}
 	if err != nil {
+		// The write may be in the catalog, so the caller must not take it for refused. But nobody may be told of it.
 		return catalog.Result{}, fmt.Errorf("%w: %w", catalog.ErrUnknown, err)
 	}
 	return result, nil
@@ -99,7 +103,7 @@ func (c *Cluster) saw(ctx context.Context, revision, least catalog.Revision) err
 		return c.wentBack(ctx, least)
 	}
 	raise(&c.seen, revision)
-	c.doubts.hear()
+	c.verifier.hear()
 	return nil
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // A site that is cut off from the bucket cannot tell an outage from a restore elsewhere, after which all
-// that it knows is out of date. So a broker answers only for servingTime after a look that found no end mark,
+// that it knows is out of date. So a broker answers only for servingTime after a lease check that found no end mark,
 // and a restore opens its catalog no sooner after it has stored those. See journal/serving-lease.md.
 const (
 	servingTime = time.Minute
@@ -24,8 +24,8 @@ const (
 	// A broker that has clients renews at servingRenewal, so they do not notice an outage of servingTime less that.
 	servingRenewal = 10 * time.Second
 	servingPoll    = time.Second
-	// slowLookTimeout lets a renewal succeed on a store that is too slow for anybody to wait for.
-	slowLookTimeout = servingTime / 3
+	// slowCheckTimeout lets a renewal succeed on a store that is too slow for anybody to wait for.
+	slowCheckTimeout = servingTime / 3
 )
 
 // ErrOutOfTouch means that a broker must not answer, until it reaches the bucket again.
@@ -33,14 +33,14 @@ var ErrOutOfTouch = errors.New("this broker has not reached the object store for
 
 // A ServingLease is a broker's right to answer its clients.
 type ServingLease struct {
-	c     *Cluster
-	looks *catalog.Fresh[struct{}]
-	// prompt has the end marks that answered the last look. Only the look under way uses it.
+	c      *Cluster
+	checks *catalog.Fresh[struct{}]
+	// prompt has the end marks that answered the last check. Only the check under way uses it.
 	prompt []int
 
-	renewed atomic.Pointer[time.Time] // when the newest look began that found no end mark
+	renewed atomic.Pointer[time.Time] // when the newest check began that found no end mark
 	wanted  atomic.Bool               // a client has asked, and the lease is due to be renewed
-	failing atomic.Bool               // the last look failed
+	failing atomic.Bool               // the last check failed
 
 	timeOfDay func() time.Time
 }
@@ -48,7 +48,7 @@ type ServingLease struct {
 // NewServingLease returns a lease that has run out. Run or the first Check renews it.
 func NewServingLease(c *Cluster) *ServingLease {
 	s := &ServingLease{c: c, prompt: anyEndMarks(), timeOfDay: time.Now}
-	s.looks = catalog.NewFresh(func(ctx context.Context) (struct{}, error) { return struct{}{}, s.look(ctx) })
+	s.checks = catalog.NewFresh(func(ctx context.Context) (struct{}, error) { return struct{}{}, s.check(ctx) })
 	s.renewed.Store(new(time.Time))
 	s.wanted.Store(true)
 	return s
@@ -66,7 +66,7 @@ func (s *ServingLease) Check(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	if _, err := s.looks.Get(ctx); err != nil {
+	if _, err := s.checks.Get(ctx); err != nil {
 		return ErrOutOfTouch
 	}
 	return nil
@@ -87,11 +87,11 @@ func (s *ServingLease) Run(ctx context.Context) {
 		if s.wanted.Swap(false) || s.failing.Load() {
 			s.renewIfDue(ctx)
 		}
-		lapsed := s.Ready() != nil
-		if lapsed && !warned && ctx.Err() == nil {
+		expired := s.Ready() != nil
+		if expired && !warned && ctx.Err() == nil {
 			s.c.log.Warn("refusing all clients until the object store answers", "error", ErrOutOfTouch)
 		}
-		warned = lapsed
+		warned = expired
 		if backoff.Sleep(ctx, servingPoll) != nil {
 			return
 		}
@@ -99,23 +99,23 @@ func (s *ServingLease) Run(ctx context.Context) {
 }
 
 func (s *ServingLease) renewIfDue(ctx context.Context) {
-	// A broker that writes has made the same look for its uploads.
-	if uploads := s.c.lease.lastLook(); uploads.After(*s.renewed.Load()) {
+	// A broker that writes has made the same check for its uploads.
+	if uploads := s.c.lease.lastCheck(); uploads.After(*s.renewed.Load()) {
 		s.renewed.Store(&uploads)
 	}
 	if s.age() < servingRenewal {
 		s.failing.Store(false)
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, slowLookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, slowCheckTimeout)
 	defer cancel()
-	_, err := s.looks.Get(ctx)
+	_, err := s.checks.Get(ctx)
 	s.failing.Store(err != nil)
 }
 
-// look renews the lease, or stops the node if a restore has ended its epoch.
-func (s *ServingLease) look(ctx context.Context) error {
-	// The lease counts from before the look, so a pause cannot stretch it.
+// check renews the lease, or stops the node if a restore has ended its epoch.
+func (s *ServingLease) check(ctx context.Context) error {
+	// The lease counts from before the check, so a pause cannot stretch it.
 	began := time.Now()
 	_, err := s.c.findEndMarksAbsent(objstore.Foreground(ctx), &s.prompt)
 	if errors.Is(err, errEnded) {

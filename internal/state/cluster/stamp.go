@@ -13,8 +13,8 @@ import (
 // confirmedKey holds the revision of a stamp. The bucket's objects are held against
 // that, and not against the stamp itself.
 //
-// A node can be paused after its last look at the bucket and before it sends a stamp.
-// The stamp may then land in a catalog that was put back meanwhile, with a revision
+// A node can be paused after its last check of the bucket and before it sends a stamp.
+// The stamp may then land in a catalog that was rolled back meanwhile, with a revision
 // above that of every object. A confirmation can be as late, but does no harm: it names
 // a stamp that was made before the pause, and applies only to a catalog that has that.
 const confirmedKey = prefix + "confirmed"
@@ -39,7 +39,7 @@ func (c *Cluster) Stamp(ctx context.Context) error {
 
 // stamp returns a revision that no other call returns, and that objects may now name.
 func (c *Cluster) stamp(ctx context.Context) (catalog.Revision, error) {
-	if err := c.SettleDoubts(ctx); err != nil {
+	if err := c.AwaitVerified(ctx); err != nil {
 		return 0, err
 	}
 	sent := time.Now()
@@ -60,8 +60,8 @@ func (c *Cluster) confirm(ctx context.Context, own catalog.Revision) error {
 	// Only the newest stamp is ever confirmed, whoever made it. So the value never falls,
 	// and of nodes that stamp at once each helps the others.
 	for newest := own; ; {
-		// This comes after the answer that told of newest, so it covers any lapse before that.
-		if err := c.SettleDoubts(ctx); err != nil {
+		// This comes after the answer that told of newest, so it covers any disconnect before that.
+		if err := c.AwaitVerified(ctx); err != nil {
 			return err
 		}
 		_, refusal := c.Commit(ctx, NoObjects, catalog.Txn{

@@ -3,7 +3,7 @@ package cluster
 // Rolling forward reads every segment that may have a lost commit, and everybody waits for it. The horizon bounds those
 // only while a compactor moves it. So a segment is also committed within segmentLife generations or never, and brokers keep
 // the generations going when no compactor does. They leave the horizon alone: nobody would delete what it passes, and
-// union reads would have to fold their tails again. See journal/bug-catalog-restart-is-slow-without-compactors.md.
+// union reads would have to fold their tails again. See journal/segment-life.md.
 
 import (
 	"context"

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestBrokersKeepTimeOnlyWhileNobodyElseDoesAndNeverHurryIt(t *testing.T) {
+func TestBrokersKeepTimeOnlyWhileNobodyElseDoesAndNeverSpeedItUp(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		const span = 5 * time.Minute
 		m := f.start(5)

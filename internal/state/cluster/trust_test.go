@@ -8,13 +8,13 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// servingTrust is that of a node which has started, and has no doubt.
+// servingTrust is that of a node which has started, and has verified its catalog.
 func servingTrust(now time.Time) trust {
 	var t trust
 	t.join([]byte("first"))
 	t.beginChecking(now)
 	t.beginClearing()
-	t.clear(t.lapses)
+	t.clear(t.disconnects)
 	return t
 }
 
@@ -39,29 +39,29 @@ func TestWhatEachSignOfARollbackHoldsBack(t *testing.T) {
 		"a break":         {func(t *trust) { t.countBreaks(1) }, waits{stamp: true, rollForward: true}},
 		"a restart":       {func(t *trust) { t.meet([]byte("second")) }, waits{check: true, stamp: true}},
 		"a restart, and a stamp from before it": {func(t *trust) {
-			t.weigh(evidenceOf("second", 10, 9, 20), t.lapses)
+			t.weigh(evidenceOf("second", 10, 9, 20), t.disconnects)
 		}, waits{check: true, stamp: true}},
 		"a restart, and a stamp from after it": {func(t *trust) {
-			t.weigh(evidenceOf("second", 10, 11, 20), t.lapses)
+			t.weigh(evidenceOf("second", 10, 11, 20), t.disconnects)
 		}, waits{rollForward: true}},
 		"a break, and a stamp from before the return": {func(t *trust) {
 			t.countBreaks(1)
-			t.weigh(evidenceOf("first", 1, 19, 20), t.lapses)
+			t.weigh(evidenceOf("first", 1, 19, 20), t.disconnects)
 		}, waits{stamp: true, rollForward: true}},
 		"a break, and a stamp from after the return": {func(t *trust) {
 			t.countBreaks(1)
-			t.weigh(evidenceOf("first", 1, 19, 20), t.lapses)
-			t.weigh(evidenceOf("first", 1, 21, 22), t.lapses)
+			t.weigh(evidenceOf("first", 1, 19, 20), t.disconnects)
+			t.weigh(evidenceOf("first", 1, 21, 22), t.disconnects)
 		}, waits{rollForward: true}},
 		"a break during the check of a restart": {func(t *trust) {
-			covered := t.weigh(evidenceOf("second", 10, 9, 20), t.lapses)
+			covered := t.weigh(evidenceOf("second", 10, 9, 20), t.disconnects)
 			t.countBreaks(1)
 			t.pass(covered)
 		}, waits{stamp: true, rollForward: true}},
 	} {
 		state := servingTrust(now)
 		c.play(&state)
-		got := waits{state.needsCheck(toServe, now), state.needsCheck(toStamp, now), state.hasLapsed(now)}
+		got := waits{state.needsCheck(toServe, now), state.needsCheck(toStamp, now), state.isUnverified(now)}
 		if got != c.want {
 			t.Errorf("%s: %+v, want %+v", name, got, c.want)
 		}
@@ -74,7 +74,7 @@ func TestNoStepsMakeANodeTrustASecondRunOrForgetAProof(t *testing.T) {
 		now := time.Now()
 		state := servingTrust(now)
 		state.oneRun = true
-		covered := doubt{incarnation: "first"}
+		covered := checkScope{incarnation: "first"}
 		for revision := range catalog.Revision(40) {
 			before := state
 			run := []string{"first", "second", ""}[random.IntN(3)]
@@ -89,17 +89,17 @@ func TestNoStepsMakeANodeTrustASecondRunOrForgetAProof(t *testing.T) {
 					t.Fatalf("seed %d: the wrong verdict on an answer of run %q", seed, run)
 				}
 			case 3:
-				covered = state.weigh(evidenceOf(run, 20, revision, revision+1), state.lapses)
+				covered = state.weigh(evidenceOf(run, 20, revision, revision+1), state.disconnects)
 			case 4:
 				state.pass(covered)
 			case 5:
-				state.clear(random.IntN(state.lapses + 1))
+				state.clear(random.IntN(state.disconnects + 1))
 			case 6:
-				state.excuse(state.lapses)
+				state.excuse(state.disconnects)
 			}
 
 			fell := state.checked < before.checked || state.cleared < before.cleared || before.runEnded && !state.runEnded
-			ahead := max(state.checked, state.cleared, state.excused) > state.lapses
+			ahead := max(state.checked, state.cleared, state.excused) > state.disconnects
 			if fell || ahead || string(state.incarnation) != "first" {
 				t.Fatalf("seed %d: from %+v to %+v", seed, before, state)
 			}

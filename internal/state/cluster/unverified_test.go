@@ -10,7 +10,7 @@ import (
 	"github.com/tarnhq/tarn/test/catalogtest"
 )
 
-func TestASealOfLossClearsNoLapse(t *testing.T) {
+func TestASealOfLossClearsNoDisconnect(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		f.start(3)
 		f.rollTakes.Store(int64(1500 * time.Millisecond))

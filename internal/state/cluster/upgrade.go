@@ -16,7 +16,7 @@ import (
 const upgradeKey = prefix + "upgrade"
 
 var (
-	upgradeKeys   = twins{upgradeKey, upgradeKey + "-copy"}
+	upgradeKeys   = keyPair{upgradeKey, upgradeKey + "-copy"}
 	upgradeFormat = envelope.Format{Tag: "UP", Version: 1}
 )
 
@@ -39,7 +39,7 @@ const (
 	Done Stage = "done"
 )
 
-// An Upgrade is the record of a migration. See docs/formats/levels.md.
+// An Upgrade is the record of a migration. See docs/internals/formats/levels.md.
 type Upgrade struct {
 	From    level.Level `json:"From"`
 	Stage   Stage       `json:"Stage"`
@@ -167,7 +167,7 @@ func (c *Cluster) SetUpgrade(ctx context.Context, u Upgrade) error {
 	return err
 }
 
-// Inherit has the new catalog go on from the items of Keys in the image that it is built from.
+// Inherit has the new catalog go on from the items of Keys in the log object that it is built from.
 // If an earlier release stored that, the catalog needs the migration once it is accepted.
 func (e Epoch) Inherit(items []catalog.Item, nowMs int64) error {
 	from, err := DecodeLevel(itemIn(items, IdentityKey))

@@ -42,10 +42,10 @@ func upgradedFrom(t *testing.T, l level.Level, u Upgrade) (*catalog.Memory, *obj
 	return cat, store
 }
 
-// restoredFrom returns a sealed catalog that is built from an image of cat.
+// restoredFrom returns a sealed catalog that is built from a log object of cat.
 func restoredFrom(t *testing.T, cat catalog.Catalog, store objstore.Store) *catalog.Memory {
 	ctx, restored := t.Context(), catalog.NewMemory()
-	epoch := must(BeginEpoch(ctx, store, must(ReadClaim(ctx, store))))
+	epoch := must(BeginEpoch(ctx, store, must(ReadNewestMark(ctx, store))))
 	must(0, epoch.Inherit(must(cat.Read(ctx, catalog.Latest, Keys)).Ranges[0], 1))
 	epoch.StartAt(2)
 	must(restored.Commit(ctx, catalog.Txn{Then: epoch.Open("account")}))
@@ -99,7 +99,7 @@ func TestAMigrationThatWasOvertakenWritesNothingMore(t *testing.T) {
 	}
 }
 
-func TestARestoreOfAnEarlierReleasesImageIsReadOnlyUntilItIsMigrated(t *testing.T) {
+func TestARestoreOfAnEarlierReleasesLogObjectIsReadOnlyUntilItIsMigrated(t *testing.T) {
 	ctx := t.Context()
 	old, store := foundedAt(t, level.Oldest)
 	cat := restoredFrom(t, old, store)

@@ -64,7 +64,7 @@ func TestANodeStopsForARestoreThoughItsCatalogIsDown(t *testing.T) {
 		link.CutOff(true)
 		time.Sleep(time.Minute)
 
-		must(BeginEpoch(t.Context(), store, must(ReadClaim(t.Context(), store))))
+		must(BeginEpoch(t.Context(), store, must(ReadNewestMark(t.Context(), store))))
 		select {
 		case err = <-stopped:
 		case <-time.After(3 * verifyEvery):
@@ -85,7 +85,7 @@ func TestAFreshCopyOfTheBucketIsRefusedBesideARunningNode(t *testing.T) {
 			t.Errorf("with the copy: %v", err)
 		}
 		began := time.Now()
-		if _, _, err := start(t, cat, store); err != nil || time.Since(began) >= knockPatience {
+		if _, _, err := start(t, cat, store); err != nil || time.Since(began) >= markRequestTimeout {
 			t.Errorf("with the bucket: %v after %v", err, time.Since(began))
 		}
 		must(0, errors.Join(running.Verify(t.Context()), write(t.Context(), running)))
@@ -119,7 +119,7 @@ func TestAToolWithACopyOfTheBucketDoesNotHarmTheCluster(t *testing.T) {
 
 	copied := copyBucket(ctx, store)
 	must(0, must(Visit(ctx, cat, copied)).Mark(ctx))
-	must(BeginEpoch(ctx, copied, must(ReadClaim(ctx, copied))))
+	must(BeginEpoch(ctx, copied, must(ReadNewestMark(ctx, copied))))
 	if _, err := Visit(ctx, cat, copied); !errors.Is(err, ErrMismatch) {
 		t.Errorf("after a rehearsed restore: %v", err)
 	}
@@ -216,8 +216,8 @@ func (s *movedStore) ProveDates(ctx context.Context) {
 	s.Store.ProveDates(ctx)
 }
 
-// The node is paused, or the store is down, between its look at the bucket and its PUTs.
-func TestAMarkThatIsUnderWayDoesNotCoverUpABucketThatWasPutBack(t *testing.T) {
+// The node is paused, or the store is down, between its check of the bucket and its PUTs.
+func TestAMarkThatIsUnderWayDoesNotCoverUpABucketThatWasRolledBack(t *testing.T) {
 	for name, mark := range map[string]func(context.Context, *Cluster, *objstore.Memory){
 		"a new mark": func(ctx context.Context, c *Cluster, _ *objstore.Memory) { _ = c.Mark(ctx) },
 		"for a lost copy": func(ctx context.Context, c *Cluster, store *objstore.Memory) {
@@ -329,9 +329,9 @@ func TestANodeThatCannotMarkKeepsNoOtherFromStarting(t *testing.T) {
 		diesAfter time.Duration
 		within    time.Duration
 	}{
-		"the store refuses it":         {refuse, time.Hour, 2 * knockPatience},
-		"it is cut off from the store": {hang, time.Hour, answerPatience + 2*knockPatience},
-		"it dies as it marks":          {hang, 5 * time.Second, 5*time.Second + 2*knockPatience},
+		"the store refuses it":         {refuse, time.Hour, 2 * markRequestTimeout},
+		"it is cut off from the store": {hang, time.Hour, answerTimeout + 2*markRequestTimeout},
+		"it dies as it marks":          {hang, 5 * time.Second, 5*time.Second + 2*markRequestTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cat, store := catalog.NewMemory(), objstore.NewMemory()

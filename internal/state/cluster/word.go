@@ -27,10 +27,10 @@ func (c *Cluster) GiveWordWith(word Word, signOfLife catalog.Op) {
 // giveSignOfLife does so once, if e is of a run that ends c's. It needs no store, and so is far quicker than a Word.
 func (c *Cluster) giveSignOfLife(ctx context.Context, e evidence) {
 	s := c.eras.speaker.Load()
-	if s == nil || s.signed.Load() || e.seal.Revision != 0 || !c.doubts.current().endsRun(e.incarnation.Value) {
+	if s == nil || s.signed.Load() || e.seal.Revision != 0 || !c.verifier.current().endsRun(e.incarnation.Value) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkerPatience)
+	ctx, cancel := context.WithTimeout(ctx, checkerTimeout)
 	defer cancel()
 	// Commit would wait for the check of the new run. This write is no stamp, so it covers nothing up.
 	_, _ = c.catalog.Commit(ctx, catalog.Txn{ // without it the node has as long as a dead one
@@ -42,7 +42,7 @@ func (c *Cluster) giveSignOfLife(ctx context.Context, e evidence) {
 	s.signed.Store(true)
 }
 
-// giveWord does so once for each token of rollingKey, and again after a lapse. The caller holds busy.
+// giveWord does so once for each token of rollingKey, and again after a disconnect. The caller holds busy.
 func (c *Cluster) giveWord(ctx context.Context, token []byte) {
 	q, s := &c.eras.quest, c.eras.speaker.Load()
 	if s == nil || q.spoke && q.spokeFor == string(token) {

@@ -2,8 +2,8 @@
 //
 // The rule is that nothing is given up while a copy exists. An event that no table file has takes two things:
 //
-//   - Its block. An entry names one copy of a segment, but twins and hedges leave the same bytes under others.
-//   - Its entry, which gives it an offset. One that has left the catalog, and that no spill or image has,
+//   - Its block. An entry names one copy of a segment, but hedges leave the same bytes under others.
+//   - Its entry, which gives it an offset. One that has left the catalog, and that no spill or log object has,
 //     is still in its checkpoint's trail, and as a claim in a segment's trailer.
 //
 // Readers, folds, repairs and restores all ask here. The sweep keeps all copies of a segment that a table lacks.
@@ -18,6 +18,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/chain"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -29,7 +30,7 @@ func Others(ctx context.Context, store objstore.Store, object string) ([]string,
 	var probes errgroup.Group
 	for i, name := range names {
 		probes.Go(func() error {
-			_, err := store.Get(ctx, name, objstore.Range{Length: 1})
+			err := chain.Exists(ctx, store, name)
 			if err != nil {
 				names[i] = ""
 			}

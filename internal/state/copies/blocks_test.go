@@ -14,7 +14,7 @@ import (
 
 func TestEachBlockComesFromACopyThatHasIt(t *testing.T) {
 	first := segment.Name("a")
-	named, twin := segment.CopyName(first, 2), segment.CopyName(first, 5)
+	named, second := segment.CopyName(first, 2), segment.CopyName(first, 5)
 	var data []byte
 	var refs []segment.Ref
 	for id := range uint32(2) {
@@ -23,7 +23,7 @@ func TestEachBlockComesFromACopyThatHasIt(t *testing.T) {
 		refs = append(refs, segment.Ref{Segment: named, Offset: start, Length: int64(len(data)) - start})
 	}
 	bucket := objstore.NewMemory()
-	for block, object := range []string{twin, named} {
+	for block, object := range []string{second, named} {
 		flipped := slices.Clone(data)
 		flipped[refs[block].Offset+10] ^= 1
 		if err := bucket.Put(t.Context(), object, flipped); err != nil {
@@ -46,12 +46,12 @@ func TestEachBlockComesFromACopyThatHasIt(t *testing.T) {
 	}
 	for i, got := range ReadBlocks(t.Context(), store, refs...) {
 		block, err := segment.Decode(got.Stored, nil)
-		if err != nil || block.Lane != uint32(i) || got.From != []string{named, twin}[i] {
+		if err != nil || block.Lane != uint32(i) || got.From != []string{named, second}[i] {
 			t.Errorf("block %d came from %q: %v", i, got.From, errors.Join(got.Err, err))
 		}
 	}
 
-	silent = twin
+	silent = second
 	if got := ReadBlocks(t.Context(), store, refs...); got[0].Err != nil || got[1].Err == nil || damage.Is(got[1].Err) {
 		t.Errorf("while a copy does not answer, nothing is known to be damaged, but got %v and %v", got[0].Err, got[1].Err)
 	}
@@ -61,7 +61,7 @@ func TestEachBlockComesFromACopyThatHasIt(t *testing.T) {
 	}
 
 	silent = ""
-	if err := bucket.Delete(t.Context(), twin); err != nil {
+	if err := bucket.Delete(t.Context(), second); err != nil {
 		t.Fatal(err)
 	}
 	if got := ReadBlocks(t.Context(), store, refs[1])[0]; !damage.Is(got.Err) {

@@ -73,7 +73,7 @@ func (p *Proofs) prove(claim *lane.BandEntry) bool {
 }
 
 // FindEntries gives seekers the entries that they miss, as far as the bucket has them. It is for those that
-// the catalog, the spills and the images lack: it reads the trails, and if that is not enough, the trailers of segments.
+// the catalog, the spills and the log objects lack: it reads the trails, and if that is not enough, the trailers of segments.
 func FindEntries(ctx context.Context, store objstore.Store, proofs *Proofs, seekers ...Seeker) error {
 	trails, walking := errgroup.WithContext(ctx)
 	trails.SetLimit(maxParallelTrails)

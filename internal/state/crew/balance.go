@@ -37,6 +37,9 @@ func (v View) Balance() (next Plan, after time.Duration) {
 		return v.Plan.with(dealt), largeGainAfter
 	case !v.Plan.gives(owners):
 		return v.Plan.with(owners), storeAfter
+	case v.IsOverloaded() && v.HasOverdue():
+		// Takes are finding out which machines have room. A deal knows only shares, and would undo that.
+		return nil, 0
 	case now > smallGain*then:
 		return v.Plan.with(dealt), smallGainAfter
 	case 4*countRuns(owners) > 5*countRuns(dealt) && now >= then:

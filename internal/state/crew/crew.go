@@ -106,25 +106,65 @@ func (v View) deal(owners map[index.Band]string) {
 		return cmp.Or(cmp.Compare(shares[b], shares[a]), cmp.Compare(loads[a], loads[b]), cmp.Compare(a, b))
 	})
 
-	fits := func(limit int64, give func(index.Band, string)) bool {
-		left := bands
-		for _, name := range members {
-			load := loads[name]
-			for len(left) > 0 {
-				// A band cannot be divided, so a healthy member takes one of any weight.
-				unused := load == 0 && shares[name] == health.FullShare
-				load += v.Weights[left[0]]
-				if !unused && strain(load, shares[name]) > limit {
-					break
-				}
-				give(left[0], name)
-				left = left[1:]
-			}
-		}
-		return len(left) == 0
+	weights := make([]int64, len(bands))
+	for i, band := range bands {
+		weights[i] = v.Weights[band]
 	}
-	lowest := sort.Search(int(strain(total, 1)), func(limit int) bool { return fits(int64(limit), func(index.Band, string) {}) })
-	fits(int64(lowest), func(band index.Band, name string) { owners[band] = name })
+	hands := make([]hand, len(members))
+	for i, name := range members {
+		hands[i] = hand{load: loads[name], share: shares[name]}
+	}
+	limit := int64(sort.Search(int(strain(total, 1)), func(limit int) bool { return fits(hands, weights, int64(limit)) }))
+
+	// Filling each member to the limit would leave the last ones nothing, and they may be all that a machine has.
+	// So when all is dealt anew, each run ends as near to the members' fair part as the limit allows.
+	spread := len(owners) == 0
+	var allShares, dealtShares int
+	for _, h := range hands {
+		allShares += h.share
+	}
+	var dealt int64
+	for i, h := range hands {
+		dealtShares += h.share
+		fair := total * int64(dealtShares) / int64(allShares)
+		for n := range h.room(weights, limit) {
+			enough := spread && n > 0 && dealt+weights[0]/2 > fair
+			if enough && fits(hands[i+1:], weights, limit) {
+				break
+			}
+			owners[bands[0]] = members[i]
+			dealt += weights[0]
+			bands = bands[1:]
+			weights = weights[1:]
+		}
+	}
+}
+
+// A hand is what a member has before a deal.
+type hand struct {
+	load  int64
+	share int
+}
+
+// room returns how many of the first bands a member can take within a limit.
+func (h hand) room(weights []int64, limit int64) int {
+	for n, weight := range weights {
+		// A band cannot be divided, so a healthy member takes one of any weight.
+		unused := h.load == 0 && h.share == health.FullShare
+		h.load += weight
+		if !unused && strain(h.load, h.share) > limit {
+			return n
+		}
+	}
+	return len(weights)
+}
+
+// fits reports whether the members, in turn, can take all the bands within a limit.
+func fits(hands []hand, weights []int64, limit int64) bool {
+	for _, h := range hands {
+		weights = weights[h.room(weights, limit):]
+	}
+	return len(weights) == 0
 }
 
 // strain is a load as it would be for a member with a full share.

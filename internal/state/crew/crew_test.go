@@ -143,6 +143,11 @@ func makeOverdue(v View, names ...string) {
 func TestOverdueBandsGoToTheLeastLoadedInFewSteps(t *testing.T) {
 	for n, want := range map[int]struct{ takes, mostBands int }{2: {1, 63}, 4: {3, 21}, 40: {1, 2}} {
 		v := settled(n)
+		if n == 40 { // the first have two bands each, and the last eight none
+			for band := range v.Plan {
+				v.Plan[band] = Post{Owner: nameOf(int(band) / 2)}
+			}
+		}
 		before := v.Owners()
 		makeOverdue(v, nameOf(0))
 		takes := takeAll(&v)
@@ -233,4 +238,45 @@ func FuzzStoredForms(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Neighbours by name often share a machine.
+func TestADealLeavesNoCompactorWithoutWork(t *testing.T) {
+	v := viewOf(40)
+	owners := v.Owners()
+	for name := range v.Members {
+		if n := len(bandsOf(owners, name)); n < 1 || n > 2 {
+			t.Errorf("%s has %d of 63 bands", name, n)
+		}
+	}
+}
+
+// overloaded has nine members with seven bands each. Three ask for half, and another is urgent.
+func overloaded() View {
+	v := settled(9)
+	for i := range 3 {
+		v.Members[nameOf(i)] = Report{Share: health.FullShare / 2}
+	}
+	v.Members[nameOf(3)] = Report{Share: health.FullShare, Overdue: bandsOf(v.Owners(), nameOf(3)), Urgent: true}
+	return v
+}
+
+func TestUnderOverloadEvenOneThatHasLostWorkTakesOneBand(t *testing.T) {
+	v := overloaded()
+	next, _, ok := v.Take(nameOf(0), v.Owners(), neverSpent)
+	v.Plan = next
+	if bands := bandsOf(v.Owners(), nameOf(0)); !ok || len(bands) != 8 {
+		t.Errorf("it had seven bands, and has %v", bands)
+	}
+}
+
+func TestUnderOverloadBandsAreDealtAgainOnlyOnceNoneIsOverdue(t *testing.T) {
+	v := overloaded()
+	if next, _ := v.Balance(); next != nil {
+		t.Errorf("they were dealt: %v", next)
+	}
+	v.Members[nameOf(3)] = Report{Share: health.FullShare}
+	if next, _ := v.Balance(); next == nil {
+		t.Error("they stay uneven")
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// See docs/formats/routes.md.
+// See docs/internals/formats/routes.md.
 const (
 	// Prefix begins all keys of this package.
 	Prefix = "crew/"
@@ -113,6 +113,8 @@ type Report struct {
 	Overdue []index.Band `json:"overdue,omitempty"`
 	// Urgent says that one of those is making its tables late already. It is only said once View.IsRationSpent.
 	Urgent bool `json:"urgent,omitempty"`
+	// Crowded says that those still advance, on a machine with no processors to spare. It is only said once View.IsOverloaded.
+	Crowded bool `json:"crowded,omitempty"`
 }
 
 // Encode returns the Report's stored form.

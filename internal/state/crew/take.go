@@ -24,6 +24,20 @@ func (v View) ration(r Report) int {
 // IsRationSpent reports whether only urgent work may still be taken from a healthy member.
 func (v View) IsRationSpent() bool { return v.countSlow() >= v.ration(Report{}) }
 
+// IsOverloaded reports whether so many members have lost work that a lowered share
+// no longer marks a slow one. Their machines have probably been full, and may not be now.
+func (v View) IsOverloaded() bool { return v.countSlow() >= max(2, v.ration(Report{})) }
+
+// HasOverdue reports whether any member has an overdue band.
+func (v View) HasOverdue() bool {
+	for _, report := range v.Members {
+		if len(report.Overdue) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (v View) countSlow() (slow int) {
 	for name := range v.Members {
 		if v.share(name) < health.FullShare {
@@ -38,17 +52,20 @@ func (v View) countSlow() (slow int) {
 //
 // spent tells the bands that were overdue wherever they went, and stay where they are.
 func (v View) Take(self string, owners map[index.Band]string, spent func(index.Band) bool) (next Plan, turn int, ok bool) {
+	if !v.HasOverdue() {
+		return nil, 0, false
+	}
 	var takers, late []string
-	slow := v.countSlow()
+	slow, overloaded := v.countSlow(), v.IsOverloaded()
 	for _, name := range slices.Sorted(maps.Keys(v.Members)) {
 		switch {
 		case len(v.Members[name].Overdue) > 0:
 			late = append(late, name)
-		case v.share(name) == health.FullShare:
+		case v.share(name) == health.FullShare || overloaded: // or whole machines would stand idle
 			takers = append(takers, name)
 		}
 	}
-	if len(late) == 0 || !slices.Contains(takers, self) {
+	if !slices.Contains(takers, self) {
 		return nil, 0, false
 	}
 
@@ -72,7 +89,8 @@ func (v View) Take(self string, owners map[index.Band]string, spent func(index.B
 			load += v.Weights[band]
 			if next == nil {
 				next = v.Plan.with(owners)
-			} else if load > fair+v.Weights[band]/2 {
+			} else if overloaded || load > fair+v.Weights[band]/2 {
+				// Under overload nobody has much room, and one band less may be all that the owner needs.
 				break
 			}
 			next[band] = Post{Owner: self, TakenFrom: name}

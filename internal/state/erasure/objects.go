@@ -3,6 +3,7 @@ package erasure
 import (
 	"context"
 	"fmt"
+	"path"
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -81,14 +82,14 @@ func (r Request) ReadOrder(ctx context.Context, store objstore.Store) (Order, er
 	return o, err
 }
 
-// EachOrder calls visit with the sound Orders in OpenFolder or a FolderOf, but for those whose IDs are known.
-func EachOrder(ctx context.Context, store objstore.Store, folder string, known map[string]bool, visit func(Order) error) error {
+// EachOrder calls visit with the sound Orders in OpenFolder or a FolderOf, but for those whose IDs skip reports. It may be nil.
+func EachOrder(ctx context.Context, store objstore.Store, folder string, skip func(id string) bool, visit func(Order) error) error {
 	for object, err := range store.List(ctx, folder) {
 		if err != nil {
 			return err
 		}
 		stem, isOrder := strings.CutSuffix(object.Name, orderSuffix)
-		if !isOrder || known[stem[strings.LastIndex(stem, "/")+1:]] {
+		if !isOrder || skip != nil && skip(path.Base(stem)) {
 			continue
 		}
 		o, err := read[Order](ctx, store, orderFormat, object.Name)

@@ -4,7 +4,7 @@
 // Metadata, and all must give it the same answer. So the finding is kept in the catalog,
 // and every broker has a copy. It is a hint: without it a producer is slow, and still right.
 //
-// api/kafka/metadata_alias.go says how a Grant becomes connections. See docs/formats/routes.md.
+// api/kafka/steering/aliases.go says how a Grant becomes connections. See docs/internals/formats/routes.md.
 package fanout
 
 import (

@@ -55,7 +55,7 @@ func FuzzSettings(f *testing.F) {
 
 func TestNotesNamesParseWithAndWithoutAKeyRange(t *testing.T) {
 	for name, want := range map[string]bool{"offsets/000a-00000000000001ff-token": true, "offsets/c/000a-00000000000001ff-token": true, "log/000a-00000000000001ff-token": false} {
-		if epoch, newest, ok := ParseNoteName(name); ok != want || epoch != 10 || newest != 511 {
+		if epoch, newest, ok := ParseRecordName(name); ok != want || epoch != 10 || newest != 511 {
 			t.Errorf("%s gives %d, %d and %v", name, epoch, newest, ok)
 		}
 	}

@@ -1,5 +1,5 @@
 // Package health keeps which nodes an operator has drained, and has the metrics of all that get no work.
-// Packages vitals and crew find the brokers and the compactors that are slow. See docs/formats/health.md.
+// Packages vitals and crew find the brokers and the compactors that are slow. See docs/internals/formats/health.md.
 package health
 
 import (

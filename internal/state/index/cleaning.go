@@ -56,7 +56,7 @@ func (b Boundary) Past(files []*Node) Boundary {
 	b.Offsets = slices.Clone(b.Offsets)
 	for _, file := range files {
 		for _, run := range file.Runs {
-			b.Offsets = b.Offsets.raised(run.Partition-b.FirstPartition, run.End)
+			b.Offsets = b.Offsets.Raised(run.Partition-b.FirstPartition, run.End)
 		}
 	}
 	return b

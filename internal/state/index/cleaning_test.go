@@ -40,11 +40,11 @@ func TestACompactionIsStaleOnceItsTermsDoNotHold(t *testing.T) {
 
 			terms := TermsOf(of.Config, Cleaning{})
 			of.Config[c.setting] = c.value
-			var mending Mending
+			var plan RepairPlan
 			if c.repaired {
-				mending.Chains = map[Band]Mended{0: {Files: []*Node{folded.file()}, Ends: map[int32]record.Offset{0: 9}}}
+				plan.Chains = map[Band]RepairedChain{0: {Files: []*Node{folded.file()}, Ends: map[int32]record.Offset{0: 9}}}
 			}
-			edit, err = reader.Mend(ctx, of, root, newName, mending)
+			edit, err = reader.Repair(ctx, of, root, newName, plan)
 			must(t, err)
 
 			emptied := &Proposal{Object: "g", Replaces: []string{"f"}, Terms: &terms, Dropped: hole.Count(hole.Compacted, 9)}

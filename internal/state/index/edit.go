@@ -114,7 +114,7 @@ func (e *Edit) Append(ctx context.Context, p *Proposal) error {
 		return fmt.Errorf("%w: %s %v", ErrMismatch, p.Object, err)
 	}
 	for _, run := range file.Runs {
-		c.ends = c.ends.raised(run.Partition-c.firstPartition, run.End)
+		c.ends = c.ends.Raised(run.Partition-c.firstPartition, run.End)
 	}
 	for _, m := range p.Moves {
 		e.folded[m.Lane] = m.To
@@ -222,7 +222,7 @@ func (e *Edit) RaiseStart(ctx context.Context, partition int32, start record.Off
 		}
 		e.starts = append(Offsets{}, old...)
 	}
-	e.starts = e.starts.raised(partition, start)
+	e.starts = e.starts.Raised(partition, start)
 	return nil
 }
 

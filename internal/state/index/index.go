@@ -18,7 +18,7 @@
 //     the Root again.
 //   - A layout is in the catalog before any file is written under it.
 //
-// See docs/formats/index.md.
+// See docs/internals/formats/index.md.
 package index
 
 import (
@@ -121,8 +121,8 @@ func (o Offsets) At(partition int32) record.Offset {
 	return o[partition]
 }
 
-// raised returns o, which the caller owns, with a partition's offset at least to.
-func (o Offsets) raised(partition int32, to record.Offset) Offsets {
+// Raised returns o, which the caller owns, with a partition's offset at least to.
+func (o Offsets) Raised(partition int32, to record.Offset) Offsets {
 	if short := int(partition) + 1 - len(o); short > 0 {
 		o = append(o, make(Offsets, short)...)
 	}

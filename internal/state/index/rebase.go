@@ -30,7 +30,7 @@ func (r *Reader) Rebase(ctx context.Context, id topic.ID, base, next, current *R
 	starts := slices.Clone(theirs)
 	for partition, start := range ours {
 		if start > starts.At(int32(partition)) {
-			starts = starts.raised(int32(partition), start)
+			starts = starts.Raised(int32(partition), start)
 		}
 	}
 

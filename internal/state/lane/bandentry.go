@@ -37,7 +37,7 @@ const (
 )
 
 // A BandEntry is one commit to a band. It is an Entry of each of the band's lanes: an
-// empty one for those to which it adds nothing. See docs/formats/entry.md.
+// empty one for those to which it adds nothing. See docs/internals/formats/entry.md.
 //
 // A claim is a BandEntry of KindClaim. It is stored in a segment's trailer before it is
 // committed, and what is committed differs from that only in Copy, or by being Lean.

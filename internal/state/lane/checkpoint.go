@@ -27,7 +27,7 @@ var (
 // A Checkpoint lets a lane's old entries leave the catalog. It names the
 // producers' state at Position, and the trimmed entries that are not folded
 // yet. The zero Checkpoint is a lane's before its first.
-// See docs/formats/checkpoint.md.
+// See docs/internals/formats/checkpoint.md.
 type Checkpoint struct {
 	Position Position `json:"Position"`
 	Clock

@@ -36,7 +36,7 @@ var (
 )
 
 // A ColdRun is an object of idle producers, in pages sorted by id, followed by
-// an index of every id. See docs/formats/checkpoint.md.
+// an index of every id. See docs/internals/formats/checkpoint.md.
 //
 // Ids are handed out in rough time order, so a new producer lies above every
 // run's MaxID, and is known to be new without a look in the store.

@@ -43,7 +43,7 @@ func (s *State) Skip(lengths [Slots]record.Offset, cause hole.Cause, nowMs int64
 }
 
 // Hole returns the band's entry after previous, which may be nil, that does what State.Skip does for the lane.
-// It ends the term. No trailer has it, so a restore knows it only from an image.
+// It ends the term. No trailer has it, so a restore knows it only from a log object.
 func (id ID) Hole(previous *BandEntry, lengths [Slots]record.Offset, cause hole.Cause, nowMs int64) *BandEntry {
 	e := id.Band().next(previous, KindRepair, nowMs)
 	before := State{Lane: id, Ends: e.Ends(id)}

@@ -112,17 +112,17 @@ func TestALeanEntryTakesNoOtherClaimForItsOwn(t *testing.T) {
 func TestAClaimIsNotCalledLostWhileACopyDoesNotAnswerOrTheSweepMovesIt(t *testing.T) {
 	claim := crowdedClaim(rigBand.Opener(nil, 7, sampleMs), 40)
 	lean := claim.Lean(Extent{Object: claim.Object()})
-	twin := segment.CopyName(claim.Segment, 3)
+	second := segment.CopyName(claim.Segment, 3)
 	for name, sweeps := range map[string]bool{"no answer": false, "the sweep": true} {
 		sound := Log{Store: objstore.NewMemory()}
-		must(0, sound.Store.Put(ctx, twin, segment.AppendTrailer(nil, [][]byte{claim.Encode()})))
+		must(0, sound.Store.Put(ctx, second, segment.AppendTrailer(nil, [][]byte{claim.Encode()})))
 		faulty := objstore.NewFaulty(sound.Store, 1)
 		faulty.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
-			if call.Name == twin && !sweeps {
+			if call.Name == second && !sweeps {
 				return objstore.ErrInjected
-			} else if call.Name == twin {
+			} else if call.Name == second {
 				must(0, sound.SaveTrailer(ctx, lean.Pointer))
-				must(0, sound.Store.Delete(ctx, twin))
+				must(0, sound.Store.Delete(ctx, second))
 			}
 			return do()
 		})

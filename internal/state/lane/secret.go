@@ -26,7 +26,7 @@ const (
 var secretFormat = envelope.Format{Tag: "FS", Version: 1}
 
 // A Secret hides from Kafka's clients how their names enter fingerprints. It changes only if it is lost.
-// See docs/formats/entry.md.
+// See docs/internals/formats/entry.md.
 type Secret struct {
 	Key    []byte `json:"key"`
 	MadeMs int64  `json:"made_ms"`
@@ -46,17 +46,18 @@ func (s *Secret) Mask(author record.Author) record.Author {
 	return record.Author(binary.BigEndian.Uint32(sum[:]))
 }
 
-// OpenSecret returns the cluster's Secret, and makes it if there is none. A damaged one is put back from known, if the
-// caller has that. Otherwise it is replaced: that can cost some retries their offsets, where waiting would stop every producer.
-func OpenSecret(ctx context.Context, reader catalog.Reader, member *cluster.Cluster, known *Secret, nowMs int64) (*Secret, error) {
+// OpenSecret returns the cluster's Secret and the revision that stored it, and makes it if there is none.
+// A damaged one is put back from known, if the caller has that. Otherwise it is replaced: that can cost
+// some retries their offsets, where waiting would stop every producer.
+func OpenSecret(ctx context.Context, reader catalog.Reader, member *cluster.Cluster, known *Secret, nowMs int64) (*Secret, catalog.Revision, error) {
 	for range secretAttempts {
 		item, err := catalog.Get(ctx, reader, SecretKey)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		stored, err := decodeSecret(item.Value)
 		if item.Revision != 0 && !errors.Is(err, envelope.ErrCorrupt) {
-			return stored, err
+			return stored, item.Revision, err
 		}
 
 		made := known
@@ -64,18 +65,18 @@ func OpenSecret(ctx context.Context, reader catalog.Reader, member *cluster.Clus
 			made = &Secret{Key: make([]byte, secretBytes), MadeMs: nowMs, Replaces: item.Revision != 0}
 			_, _ = rand.Read(made.Key) // it never fails
 		}
-		_, err = member.Commit(ctx, cluster.NoObjects, catalog.Txn{
+		result, err := member.Commit(ctx, cluster.NoObjects, catalog.Txn{
 			If:   []catalog.Cond{catalog.Unchanged(SecretKey, item.Revision)},
 			Then: []catalog.Op{catalog.Put(SecretKey, secretFormat.Marshal(made))},
 		})
 		if err == nil {
-			return made, nil
+			return made, result.Revision, nil
 		}
 		if !errors.Is(err, catalog.ErrConflict) {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return nil, catalog.ErrConflict
+	return nil, 0, catalog.ErrConflict
 }
 
 func decodeSecret(value []byte) (*Secret, error) {

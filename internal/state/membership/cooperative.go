@@ -31,7 +31,7 @@ func (r *Roster) owned(s *seat) iter.Seq2[string, []int32] {
 
 // assign gives a member its share from the leader.
 //
-// One that still holds a deleted topic would carry its position over to the namesake. So for
+// One that still holds a deleted topic would carry its position over to the recreated one. So for
 // this round it gets no topic that is newer than its last share, and keeps that share's Frontier.
 func (r *Roster) assign(s *seat, share []byte, topics *topic.Set) {
 	s.Assignment = share

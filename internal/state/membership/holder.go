@@ -121,12 +121,12 @@ func (s *seat) holdsDeleted(topics *topic.Set) bool {
 	return false
 }
 
-// CheckNamesake refuses a member's commit for a partition of t, if that can only be for a deleted topic of that name.
+// CheckRecreated refuses a member's commit for a partition of t, if that can only be for a deleted topic of that name.
 // It is so if the member subscribes to the name, and has not been given the partition since t was made.
 // An incremental member's Frontier never moves, so it must also still hold a deleted topic, and nothing of t.
 //
 // Before it lets partitions go, Java's classic consumer repeats a commit for an unknown topic, and its other one a commit in a stale epoch.
-func (r *Roster) CheckNamesake(memberID string, topics *topic.Set, t *topic.Topic) error {
+func (r *Roster) CheckRecreated(memberID string, topics *topic.Set, t *topic.Topic) error {
 	s := r.seats[memberID]
 	if s == nil || !s.isOlderThan(t) {
 		return nil

@@ -34,11 +34,11 @@ func (r *Roster) retarget(now time.Time, topics *topic.Set) {
 	slices.SortStableFunc(seats, func(a, b *seat) int { return cmp.Compare(a.InstanceID, b.InstanceID) })
 	// A topic that is new must not count for a member that it is hidden from, even until that one's next heartbeat.
 	for _, s := range seats {
-		if s.vetted.topics != nil && s.vet(vetting{s.vetted.rights, topics}) {
+		if s.authorized.topics != nil && s.authorize(authorization{s.authorized.rights, topics}) {
 			r.outdate()
 		}
 	}
-	demands, sum := vouchedFor(demandsOf(seats, topics), seats), fnv.New64a()
+	demands, sum := withoutHidden(demandsOf(seats, topics), seats), fnv.New64a()
 	for _, d := range demands {
 		fmt.Fprintln(sum, d.topic.ID, d.topic.Partitions)
 	}
@@ -96,16 +96,16 @@ func demandsOf(seats []*seat, topics *topic.Set) (demands []demand) {
 	return demands
 }
 
-// vouchedFor drops the new topics that may be hidden from all of their readers. A new
+// withoutHidden drops the new topics that may be hidden from all of their readers. A new
 // coordinator does not know a member's rights until its first heartbeat.
-func vouchedFor(demands []demand, seats []*seat) []demand {
-	secured := slices.ContainsFunc(seats, func(s *seat) bool { return s.vetted.rights != nil })
+func withoutHidden(demands []demand, seats []*seat) []demand {
+	secured := slices.ContainsFunc(seats, func(s *seat) bool { return s.authorized.rights != nil })
 	if !secured {
 		return demands
 	}
 	return slices.DeleteFunc(demands, func(d demand) bool {
 		return !slices.ContainsFunc(d.readers, func(i int) bool {
-			return seats[i].vetted.topics != nil || seats[i].Target[d.topic.ID] != nil
+			return seats[i].authorized.topics != nil || seats[i].Target[d.topic.ID] != nil
 		})
 	})
 }
@@ -115,21 +115,21 @@ func has(sorted []string, name string) bool {
 	return found
 }
 
-// A vetting is what a member's Barred follows from, beside its subscription.
-type vetting struct {
+// An authorization is what a member's Barred follows from, beside its subscription.
+type authorization struct {
 	rights *access.Rights
 	topics *topic.Set
 }
 
-// vet bars a member from the topics that it may not describe, or the partitions
+// authorize bars a member from the topics that it may not describe, or the partitions
 // that it was given would go unread. It reports whether the member has thereby gained
 // or lost a topic. One that was hidden all along is no change, or a member could tell
 // from its epoch whether a pattern matches it, and so spell out its name.
 //
 // Only a member's own heartbeat brings its rights. Until the next, it may be the
 // target of a topic that is newly denied.
-func (s *seat) vet(v vetting) (changed bool) {
-	if v == s.vetted {
+func (s *seat) authorize(v authorization) (changed bool) {
+	if v == s.authorized {
 		return false
 	}
 	var barred []string
@@ -154,14 +154,14 @@ func (s *seat) vet(v vetting) (changed bool) {
 			}
 		}
 	}
-	s.Barred, s.barredBeyond, s.vetted = barred, listedBytes > maxBarredBytes, v
+	s.Barred, s.barredBeyond, s.authorized = barred, listedBytes > maxBarredBytes, v
 	return changed
 }
 
 // isBarred is about a topic of the member's subscription.
 func (s *seat) isBarred(name string) bool {
 	if s.barredBeyond {
-		return !s.vetted.rights.Allows(access.Describe, access.Topic(name))
+		return !s.authorized.rights.Allows(access.Describe, access.Topic(name))
 	}
 	return has(s.Barred, name)
 }

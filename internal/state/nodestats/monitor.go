@@ -134,7 +134,7 @@ func (m *Monitor) gather(ctx context.Context) {
 		g, now := &m.state, time.Now()
 		next := ask{Steps: g.steps(), History: history, SpreadMs: int64(len(g.nodes)) * 1000 / maxReportsPerS}
 		due := history || now.Sub(g.asked) > askEvery
-		over := now.Sub(m.looked) > linger || g.blind(now) && now.Sub(began) > g.patience()
+		over := now.Sub(m.looked) > linger || g.blind(now) && now.Sub(began) > g.timeout()
 		gone := g.gone(now)
 		m.mu.Unlock()
 		if over {
@@ -216,8 +216,8 @@ func (g *gathered) steps() int {
 // every is the time between one node's reports.
 func (g *gathered) every() time.Duration { return time.Duration(g.steps()) * Step }
 
-// patience lets one report be lost, and the next be slow.
-func (g *gathered) patience() time.Duration { return 2*g.every() + 2*Step }
+// timeout lets one report be lost, and the next be slow.
+func (g *gathered) timeout() time.Duration { return 2*g.every() + 2*Step }
 
 // blind reports whether nothing arrives at all. That says nothing of the nodes,
 // since the Monitor's own would be heard if the catalog worked.

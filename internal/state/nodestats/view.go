@@ -73,7 +73,7 @@ func (g *gathered) view(now time.Time) View {
 func (g *gathered) describe(n *node, blind bool) Node {
 	shown := Node{Identity: n.Identity, Health: Up, Trouble: n.trouble, AgeS: n.ageMs / 1000}
 	switch {
-	case !blind && g.silence(n) > g.patience():
+	case !blind && g.silence(n) > g.timeout():
 		return Node{Identity: n.Identity, Health: Silent}
 	case blind || n.heard.Before(g.since):
 		return Node{Identity: n.Identity, Health: Unknown}

@@ -3,7 +3,7 @@
 // They are Kafka's: a rate for each broker, for a user, a client id or both. All of
 // them are one value in the catalog. Package kafka enforces them.
 //
-// See docs/operate/limits.md and docs/formats/quotas.md.
+// See docs/operate/limits.md and docs/internals/formats/quotas.md.
 package quota
 
 import (

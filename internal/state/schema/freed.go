@@ -2,7 +2,7 @@ package schema
 
 // No scan can tell that no event names a schema: a producer that has the id may send one at any time.
 // So a purge only moves a schema from the catalog to the bucket, where look-ups by id or GUID still find it.
-// See docs/formats/registry.md.
+// See docs/internals/formats/registry.md.
 
 import (
 	"context"

@@ -151,14 +151,14 @@ func TestASchemaGetsItsColumnsThoughThereIsNoRoomForItsDefaults(t *testing.T) {
 
 	// The first version keeps the defaults that it had, and no other name is shown.
 	_, filled := foldOrders(r, layout, []byte{0, 0, 0, 0, 1, 14})
-	shown, away := layout.Shown(shred.Naming{})
+	shown, unavailable := layout.Shown(shred.Naming{})
 	for _, c := range shown {
 		if !strings.HasSuffix(c.Name, column.IncompleteSuffix) && !slices.Contains(filled, c.Name) {
 			t.Errorf("%s is null in a row of the first version", c.Name)
 		}
 	}
-	if len(filled) != 11 || len(away) != 50 {
-		t.Errorf("the first version fills %d columns, and %d names are away", len(filled), len(away))
+	if len(filled) != 11 || len(unavailable) != 50 {
+		t.Errorf("the first version fills %d columns, and %d names are unavailable", len(filled), len(unavailable))
 	}
 }
 
@@ -194,10 +194,10 @@ func TestAFieldsNewestNameHasAllItsValuesAfterHundredsOfRenames(t *testing.T) {
 		for _, id := range []int{1, i} {
 			var filled []string
 			layout, filled = foldOrders(r, layout, []byte{0, 0, 0, 0, byte(id), 14})
-			_, away := layout.Shown(shred.Naming{})
+			_, unavailable := layout.Shown(shred.Naming{})
 			// A streaming read may still go by the name before.
-			if !slices.Contains(filled, fmt.Sprint("n", i)) || !slices.Contains(filled, fmt.Sprint("n", i-1, "_int")) || len(away) != i-1 {
-				t.Fatalf("with %d names, version %d fills %v, and %d names are away", i, id, filled, len(away))
+			if !slices.Contains(filled, fmt.Sprint("n", i)) || !slices.Contains(filled, fmt.Sprint("n", i-1, "_int")) || len(unavailable) != i-1 {
+				t.Fatalf("with %d names, version %d fills %v, and %d names are unavailable", i, id, filled, len(unavailable))
 			}
 		}
 	}

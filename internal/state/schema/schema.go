@@ -1,5 +1,5 @@
 // Package schema is the schema registry's state: what the catalog holds, and
-// the rules for changing it. See docs/use/registry.md and docs/formats/registry.md.
+// the rules for changing it. See docs/use/registry.md and docs/internals/formats/registry.md.
 //
 // Stored events name their schema by id, and outlive any subject. So an id is
 // never reused, and deletion only changes subjects. Only an operator's Purge takes a schema out of the catalog, into the bucket.

@@ -2,7 +2,7 @@
 //
 // Each is one key in the catalog. The first node to need it stores its own value, and every later
 // one takes that as it starts. A node whose flag says otherwise is refused, so a stray flag neither
-// changes the cluster nor is ignored. See docs/formats/settings.md and journal/safe-defaults.md.
+// changes the cluster nor is ignored. See docs/internals/formats/settings.md and journal/safe-defaults.md.
 package settings
 
 import (

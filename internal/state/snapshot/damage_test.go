@@ -248,8 +248,8 @@ func TestCheckAllFindsDamageToOlderSnapshots(t *testing.T) {
 
 func TestAManifestWithoutAChecksumThatNamesAFileTwiceIsNotBuiltOn(t *testing.T) {
 	x := newTable(t)
-	twin, goes := x.storeFile(9), x.storeFile(9)
-	x.commit(snapshot.Change{Add: []iceberg.DataFile{twin, twin, goes}})
+	duplicate, goes := x.storeFile(9), x.storeFile(9)
+	x.commit(snapshot.Change{Add: []iceberg.DataFile{duplicate, duplicate, goes}})
 	x.stripChecksum(x.manifests()[0].Object)
 	_, err := snapshot.NewWriter(x.cfg, x.id).Commit(x.ctx, x.state, schema, snapshot.Change{Remove: []iceberg.DataFile{goes}})
 	if !errors.Is(err, snapshot.ErrDamaged) {

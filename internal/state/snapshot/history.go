@@ -7,7 +7,7 @@ import (
 // markHistory moves iceberg.History on, if the commit that follows prev gives names to columns which older files may lack.
 //
 // Expiring those snapshots would be simpler, but would end every streaming read that is a moment behind.
-// See journal/bug-names-and-files-of-two-moments.md.
+// See journal/whole-history.md.
 func (d *draft) markHistory(prev State) {
 	snapshots, history := d.metadata.Snapshots, &d.metadata.Properties.History
 	settled := min(prev.LayoutVersion(), prev.Backfill.SettledVersion())

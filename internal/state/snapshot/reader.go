@@ -15,7 +15,7 @@ import (
 )
 
 // ErrDamaged means that some of a table's Iceberg metadata is missing or wrong,
-// and that reading it again did not help. Writer.Rebuild mends it.
+// and that reading it again did not help. Writer.Rebuild repairs it.
 var ErrDamaged = errors.New("damaged Iceberg metadata")
 
 // maxReads is how often an object must be read badly to count as damaged.
@@ -30,15 +30,15 @@ type Reader struct {
 	Store  objstore.Store
 	Bucket iceberg.Bucket
 
-	// vouched holds the hashes of what had no checksum and was found right. It
+	// verified holds the hashes of what had no checksum and was found right. It
 	// may be nil, which costs only reads.
-	vouched *lru.Cache[uint64, struct{}]
+	verified *lru.Cache[uint64, struct{}]
 }
 
 // NewReader returns a Reader that is worth keeping. It is safe for concurrent use.
 func NewReader(store objstore.Store, bucket string) Reader {
-	vouched, _ := lru.New[uint64, struct{}](maxVouched) // fails only for a size of zero
-	return Reader{Store: store, Bucket: iceberg.Bucket(bucket), vouched: vouched}
+	verified, _ := lru.New[uint64, struct{}](maxVerified) // fails only for a size of zero
+	return Reader{Store: store, Bucket: iceberg.Bucket(bucket), verified: verified}
 }
 
 // read fetches an object and parses it. It tries again if the bytes are bad,

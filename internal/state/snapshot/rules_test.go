@@ -30,7 +30,7 @@ func TestASchemaThatEnginesRefuseIsNotCommitted(t *testing.T) {
 	}
 }
 
-func TestARefusedSchemaOfAnOldSnapshotIsMended(t *testing.T) {
+func TestARefusedSchemaOfAnOldSnapshotIsRepaired(t *testing.T) {
 	x := newTable(t)
 	x.commit(snapshot.Change{Add: x.files(1, 1, 10)})
 	broken := x.metadata()

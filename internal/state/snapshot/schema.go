@@ -77,7 +77,7 @@ func (s State) schema(layout shred.Layout, backfill iceberg.Backfill, added []ic
 		id += rawTimestampsBit
 	}
 
-	typed, away := layout.Shown(naming)
+	typed, unavailable := layout.Shown(naming)
 	schema := iceberg.Schema{ID: id, Columns: column.Shown(append(layout.Own(), typed...), rawTimestamps), Backfill: backfill, Outgrown: progress.Outgrown}
 	schema.ErrorRows = max(s.ErrorRows, 0) + errorRows(added...)
 	schema.Provisional = layout.HasOrphans()
@@ -90,7 +90,7 @@ func (s State) schema(layout shred.Layout, backfill iceberg.Backfill, added []ic
 			schema.Refilled = refill.Version
 		}
 	}
-	for _, a := range away {
+	for _, a := range unavailable {
 		if schema.Withheld == nil {
 			schema.Withheld = map[string]string{}
 		}
@@ -117,7 +117,7 @@ func (d *draft) checkSchemas() error {
 	if err := d.schema.Check(); err != nil || d.Edition == shred.Edition {
 		return err
 	}
-	return d.metadata.MendSchemas()
+	return d.metadata.RepairSchemas()
 }
 
 // lacksRawTimestamps reports false if it cannot tell, which costs only an empty column.
@@ -126,7 +126,7 @@ func (w *Writer) lacksRawTimestamps(ctx context.Context, s State) bool {
 		return false
 	}
 	// The answer stands for good, and nobody would try again.
-	ctx = objstore.Impatient(ctx, 0)
+	ctx = objstore.WithStraggleTimeout(ctx, 0)
 	manifests, err := w.reader.Manifests(ctx, s)
 	if err != nil {
 		return false

@@ -76,8 +76,8 @@ func TestOneSlowReadGivesAnUpgradedTableNoEmptyColumn(t *testing.T) {
 		cfg := x.cfg
 		cfg.Store = objstore.Watch(slow)
 
-		hurried := objstore.Impatient(x.ctx, objstore.StragglingAfter)
-		next := snapshot.NewWriter(cfg, x.id).Schema(hurried, x.state, layoutOf(1), iceberg.Backfill{})
+		limited := objstore.WithStraggleTimeout(x.ctx, objstore.StragglingAfter)
+		next := snapshot.NewWriter(cfg, x.id).Schema(limited, x.state, layoutOf(1), iceberg.Backfill{})
 		if shows(next, column.RawTimestampID) {
 			t.Errorf("the schema is %s", next.JSON())
 		}

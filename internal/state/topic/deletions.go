@@ -73,7 +73,7 @@ func (r *Registry) restLeft(name string) time.Duration {
 	return time.Until(r.deletions.last(name).Add(nameRest))
 }
 
-// KnowsNames reports whether no topic of Current can have had a namesake by that moment.
+// KnowsNames reports whether no topic of Current can have been recreated since that moment.
 func (r *Registry) KnowsNames(moment time.Time) bool {
 	confirmed := r.confirmed.Load()
 	return confirmed != nil && moment.Sub(*confirmed) < nameRest

@@ -150,6 +150,7 @@ func (h *history) add(signal Signal, now time.Time, delay time.Duration) {
 	h.signals[signal] = h.signals[signal].with(now, delay)
 }
 
+// readSignals adds this look's readings. A kind of call that was not made gets none, and not a zero.
 func (h *history) readSignals(now time.Time, s stalls) {
 	h.add(Stalls, now, stallsMet*s.wait)
 	work := h.work.lap(now)

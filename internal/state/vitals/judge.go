@@ -57,6 +57,7 @@ var sickLimit = limit{ratio: 2, floor: 250}
 // ownSignals are in the order of blame: a broker that stalls finds all its calls slow too.
 var ownSignals = []Signal{CPU, Stalls, Catalog, Upload, Download}
 
+// beside returns the most that a seat's delay may be, where its peers' is usual.
 func (l limit) beside(usual int) int { return int(l.ratio*float64(usual)) + l.floor }
 
 // Judge returns what the reports show. It has no memory: a Delay has all that is needed of the past.
@@ -81,6 +82,7 @@ func Judge(reports []Report) Findings {
 			found.Sick = append(found.Sick, finding)
 		}
 	}
+	// Links come after the seats, since a round trip says nothing if either end is slow by itself.
 	for _, finding := range judgeLinks(seats, slow) {
 		slow[finding.ID] = finding
 	}
@@ -102,6 +104,8 @@ const (
 	isSlow
 )
 
+// judgeSeat returns the first signal by which a working seat is slow. isWell only means that nothing is
+// proven: it is also the outcome when the seat's report is stale, or when the others are starved too.
 func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 	others := filter(reports, func(r Report) bool {
 		return r.ID != seat.ID && r.isPresent()
@@ -125,10 +129,10 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 	for _, signal := range ownSignals {
 		own, limit := seat.Vitals.Delays[signal].LastingMs, limits[signal]
 		usual, known := usualPeak(peers, signal)
-		// Where there are peers, CPU has the stalls in it.
 		if seat.hasExcuse(signal) {
 			continue
 		}
+		// Where there are peers, CPU has the stalls in it. And peers that are behind themselves are no measure.
 		if known && (signal == Stalls || limit.behind > 0 && usual >= limit.behind) {
 			continue
 		}
@@ -375,6 +379,7 @@ func (r Report) isDelayed() bool {
 	})
 }
 
+// narrowSeats returns Findings.Narrow.
 func narrowSeats(seats, reports []Report) (narrow []int32) {
 	keepingUp := filter(reports, func(r Report) bool {
 		return r.isPresent() && !r.Vitals.Limited && !r.isDelayed()
@@ -388,7 +393,8 @@ func narrowSeats(seats, reports []Report) (narrow []int32) {
 	return narrow
 }
 
-// usualPeak returns the peak of a signal among some brokers, if any has measured it.
+// usualPeak returns what a seat's lasting delay is compared with: not the highest of some
+// brokers' peaks in a signal, but their lowerThird. It is known if any of them has measured it.
 func usualPeak(reports []Report, signal Signal) (ms int, known bool) {
 	var peaks []int
 	for _, r := range reports {

@@ -104,6 +104,7 @@ func (s series) delay(now time.Time, r rule) (_ Delay, known bool) {
 		return Delay{}, false
 	}
 	// It ends with its cause, or it would be set against a witness who came after that.
+	// With fewer than count-spared readings it is zero, so a seat is not slow on too little evidence.
 	lasting := min(recent.highest(count-r.spared), recent.last(r.newest).highest(1))
 	// The second highest leaves out one hiccup. The newest reading counts by itself, since it may be the first of many.
 	peak := max(longer.highest(2), longer[len(longer)-1].delay)

@@ -11,6 +11,15 @@
 //   - Its lasting delay is compared with their worst of the last seconds. What slows everybody shows
 //     sooner in the second figure, and stays longer, so nobody stands out as it begins or ends.
 //
+// These words are used throughout:
+//
+//	seat     a broker that is sent writes. Its mates are the other seats of its cell: see package route
+//	look     one reading of each signal, about four times a second
+//	peer     a seat with enough work for another to be compared with it
+//	witness  a broker that times a few small PUTs, so that it has delays to show though it may have no work
+//	slow     of a seat: far worse than its peers in some signal
+//	sick     slow in a way that no backlog explains, so that it is swapped even during one
+//
 // See journal/vitals.md.
 package vitals
 
@@ -19,7 +28,7 @@ import (
 	"time"
 )
 
-// Vitals are what one broker has measured of itself. See docs/formats/routes.md.
+// Vitals are what one broker has measured of itself. See docs/internals/formats/routes.md.
 type Vitals struct {
 	// Working says that it is a seat with traffic, and so will report again within a second.
 	Working bool `json:"working,omitempty"`

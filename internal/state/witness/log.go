@@ -126,11 +126,11 @@ func (l *Log) note(e *lane.BandEntry, change func(*bandLog)) {
 	change(l.bands[e.Band])
 }
 
-// Statement returns what has been noted, with the newest era and image that the broker knows of otherwise.
-func (l *Log) Statement(era cluster.Era, image catalog.Revision) *Statement {
+// Statement returns what has been noted, with the newest era and log object that the broker knows of otherwise.
+func (l *Log) Statement(era cluster.Era, logObject catalog.Revision) *Statement {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := &Statement{Era: era, Image: image}
+	s := &Statement{Era: era, LogObject: logObject}
 	for _, b := range l.bands {
 		for _, e := range b.ofEpoch(era) {
 			s.Committed = append(s.Committed, e)
@@ -148,7 +148,7 @@ func (l *Log) Statement(era cluster.Era, image catalog.Revision) *Statement {
 
 // Put stores a Statement under a name from Cluster.NewName, unless it says nothing.
 func Put(ctx context.Context, store objstore.Store, name string, s *Statement) error {
-	if s.Image == 0 && len(s.Committed) == 0 && len(s.Terms) == 0 {
+	if s.LogObject == 0 && len(s.Committed) == 0 && len(s.Terms) == 0 {
 		return nil
 	}
 	return store.Put(objstore.Foreground(ctx), lane.Folder+name+suffix, s.Encode())

@@ -8,7 +8,7 @@
 //   - Only a term's sequencer commits that term's claims, for as long as their era lasts. So those
 //     that it never sent to the catalog were seen by nobody, and their offsets need no hole.
 //
-// See journal/witnesses.md, and docs/formats/witness.md.
+// See journal/witnesses.md, and docs/internals/formats/witness.md.
 package witness
 
 import (
@@ -36,8 +36,8 @@ func IsStatement(object string) bool {
 type Statement struct {
 	// Era is the newest that the broker knew of.
 	Era cluster.Era
-	// Image is the revision of the newest image of keys that it knew to be stored, or zero.
-	Image catalog.Revision
+	// LogObject is the revision of the newest log object of keys that it knew to be stored, or zero.
+	LogObject catalog.Revision
 	// Committed has the newest claim of each band that it saw committed, after an earlier era's if that may have been lost.
 	Committed []*lane.BandEntry
 	// Terms has the newest term of each band in which it made a claim.
@@ -76,7 +76,7 @@ func (t Term) Disproves(claim *lane.BandEntry) bool {
 func (s *Statement) Encode() []byte {
 	b := statementFormat.Begin(nil)
 	b = binary.AppendUvarint(b, uint64(s.Era))
-	b = binary.AppendUvarint(b, uint64(s.Image))
+	b = binary.AppendUvarint(b, uint64(s.LogObject))
 	b = binary.AppendUvarint(b, uint64(len(s.Committed)))
 	for _, claim := range s.Committed {
 		b = envelope.AppendBytes(b, claim.Encode())
@@ -97,7 +97,7 @@ func Decode(data []byte) (*Statement, error) {
 		return nil, err
 	}
 	r := envelope.NewReader(payload)
-	s := &Statement{Era: cluster.Era(r.Uvarint()), Image: catalog.Revision(r.AtMost(math.MaxInt64))}
+	s := &Statement{Era: cluster.Era(r.Uvarint()), LogObject: catalog.Revision(r.AtMost(math.MaxInt64))}
 	for range r.Count() {
 		claim, err := lane.DecodeBandEntry(r.Bytes())
 		if err != nil {

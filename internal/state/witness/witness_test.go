@@ -36,7 +36,7 @@ func TestAStatementKeepsItsStoredForm(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := []Term{{Band: 3, Era: 7, Opener: 1, Base: 0, Sent: 2}}
-	if decoded.Era != 7 || decoded.Image != 99 || !reflect.DeepEqual(decoded.Terms, want) || decoded.Committed[0].Position != 2 {
+	if decoded.Era != 7 || decoded.LogObject != 99 || !reflect.DeepEqual(decoded.Terms, want) || decoded.Committed[0].Position != 2 {
 		t.Errorf("%+v", decoded)
 	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // A break is a moment at which a client finds that none of its connections has lasted. Every
-// member must stop for a catalog to be put back, so that is always a break, however quick it is.
+// member must stop for a catalog to be rolled back, so that is always a break, however quick it is.
 // A new leader is none, and nor is a restart of the members in turn.
 
 // ErrBroken refuses a commit under UnlessBroken. It was not sent.

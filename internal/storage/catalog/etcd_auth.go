@@ -42,7 +42,7 @@ func newEtcdLogin(user, password string, m *etcdMember) *etcdLogin {
 		if token := l.token.Load(); token != nil {
 			return token, nil
 		}
-		// It outlasts an impatient caller, so that the next one finds a token.
+		// It outlasts a caller that gives up, so that the next one finds a token.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), loginTimeout)
 		defer cancel()
 		reply, err := pb.NewAuthClient(m.conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: user, Password: password})

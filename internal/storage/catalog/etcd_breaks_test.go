@@ -108,7 +108,7 @@ func TestOnlyARestartOfAllMembersIsABreak(t *testing.T) {
 	wantItems(t, read(t, cat, everything))
 }
 
-// A node that waited for its next probe could find all members restarted by then, and would have to doubt the catalog.
+// A node that waited for its next probe could find all members restarted by then, and would have to verify the catalog again.
 func TestAMemberIsDialledAgainWithoutACall(t *testing.T) {
 	r := startRelay(t, startEtcd(t).Clients[0].Addr().String())
 	links := new(links)

@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// nearbyPatience is how late the nearby member may be with a read or a watch.
-	nearbyPatience = 300 * time.Millisecond
+	// nearbyTimeout is how late the nearby member may be with a read or a watch.
+	nearbyTimeout = 300 * time.Millisecond
 	// nearbyRest is how long it is then left alone.
 	nearbyRest = 30 * time.Second
 
 	// A read is slow from slowRead on, if that is also slowReadRatio times a commit, which has more to do.
-	// So many slow reads within slowReadsWithin show a member that stalls too briefly for nearbyPatience.
+	// So many slow reads within slowReadsWithin show a member that stalls too briefly for nearbyTimeout.
 	slowRead, slowReadRatio = 50 * time.Millisecond, 4
 	slowReads               = 3
 	slowReadsWithin         = 4 * time.Second
@@ -86,7 +86,7 @@ func (n *nearby) query(ctx context.Context, usual *route, req *pb.TxnRequest) *p
 	if !n.differsFrom(usual) || n.resting() > 0 {
 		return nil
 	}
-	attempt, cancel := context.WithTimeout(ctx, nearbyPatience)
+	attempt, cancel := context.WithTimeout(ctx, nearbyTimeout)
 	defer cancel()
 	attempt, unbind := bind(attempt, usual.current)
 	defer unbind()
@@ -112,7 +112,7 @@ func (n *nearby) supervise(ctx context.Context, stream pb.Watch_WatchClient, hea
 		due := n.committed.Load()
 		heard.Store(0)
 		answered := func() bool { return heard.Load() >= max(due, 1) }
-		if err := backoff.Sleep(ctx, nearbyPatience); err != nil {
+		if err := backoff.Sleep(ctx, nearbyTimeout); err != nil {
 			return err
 		}
 		if n.resting() > 0 {
@@ -126,7 +126,7 @@ func (n *nearby) supervise(ctx context.Context, stream pb.Watch_WatchClient, hea
 			if err := stream.Send(ask); err != nil {
 				return err
 			}
-			if err := backoff.Sleep(ctx, nearbyPatience/2); err != nil {
+			if err := backoff.Sleep(ctx, nearbyTimeout/2); err != nil {
 				return err
 			}
 		}

@@ -75,7 +75,7 @@ func (f *Faulty) SetHook(hook Hook) {
 	f.hook = hook
 }
 
-// CutOff cuts or mends the connection. While it is cut, reads wait, commits
+// CutOff cuts or heals the connection. While it is cut, reads wait, commits
 // time out, watches fall silent and announced keys expire.
 func (f *Faulty) CutOff(cut bool) {
 	f.mu.Lock()
@@ -175,9 +175,9 @@ func (f *Faulty) Announce(ctx context.Context, key string, value []byte, ttl tim
 		lease, expire := context.WithCancel(ctx)
 		var wg sync.WaitGroup
 		wg.Go(func() { f.inner.Announce(lease, key, value, ttl) })
-		for mended := true; mended && f.await(ctx, true) == nil; {
+		for healed := true; healed && f.await(ctx, true) == nil; {
 			grace, cancel := context.WithTimeout(ctx, ttl)
-			mended = f.await(grace, false) == nil
+			healed = f.await(grace, false) == nil
 			cancel()
 		}
 		expire()
@@ -185,7 +185,7 @@ func (f *Faulty) Announce(ctx context.Context, key string, value []byte, ttl tim
 	}
 }
 
-// await returns nil once the connection is cut, or mended, as asked.
+// await returns nil once the connection is cut, or healed, as asked.
 func (f *Faulty) await(ctx context.Context, cut bool) error {
 	for ctx.Err() == nil {
 		f.mu.Lock()

@@ -43,9 +43,9 @@ func TestFreshCallLastsAsLongAsItsLastWaiter(t *testing.T) {
 			return 0, ctx.Err()
 		})
 		var wg sync.WaitGroup
-		for _, patience := range []time.Duration{1, 2, 5} {
+		for _, timeout := range []time.Duration{1, 2, 5} {
 			wg.Go(func() {
-				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				defer cancel()
 				if _, err := fresh.Get(ctx); !errors.Is(err, context.DeadlineExceeded) {
 					t.Errorf("got %v, want the caller's own deadline", err)
@@ -124,7 +124,7 @@ func TestMirrorHearsOfAChangeWithoutPolling(t *testing.T) {
 	})
 }
 
-func TestAHintFollowsTheWatchWithoutReadingAndMendsWhatItLoses(t *testing.T) {
+func TestAHintFollowsTheWatchWithoutReadingAndRepairsWhatItLoses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cat := NewMemory()
 		link := NewFaulty(cat, 1, Faults{})

@@ -96,10 +96,10 @@ func TestASlowCatalogGetsFewSharedRequestsAndEveryReadIsFresh(t *testing.T) {
 						t.Error(err)
 					}
 					// Some give up while they are held. The rest wait for one request before their own.
-					patience := []time.Duration{time.Millisecond, 2100 * time.Millisecond}[min(i%7, 1)]
-					ctx, cancel := context.WithTimeout(t.Context(), patience)
+					timeout := []time.Duration{time.Millisecond, 2100 * time.Millisecond}[min(i%7, 1)]
+					ctx, cancel := context.WithTimeout(t.Context(), timeout)
 					defer cancel()
-					if item, err := Get(ctx, shared, key); patience > time.Second && string(item.Value) != key {
+					if item, err := Get(ctx, shared, key); timeout > time.Second && string(item.Value) != key {
 						t.Errorf("%s: got %v, %v", key, item, err)
 					}
 				})

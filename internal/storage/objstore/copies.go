@@ -10,7 +10,7 @@ import (
 // Others may get it too, now or later, so the caller must have those removed.
 //
 // An object's name decides which part of the store holds it. If that part hangs, so
-// does every attempt under that name. Here each twin, hedge and retry takes another.
+// does every attempt under that name. Here each hedge and retry takes another.
 // A Store that makes only one attempt uses the first name.
 func PutAny(ctx context.Context, s Store, names []string, data []byte) (int, error) {
 	choice := &nameChoice{names: names, stored: names[0]}
@@ -73,7 +73,7 @@ func OrCopies(ctx context.Context, others func(name string) []string) context.Co
 
 type othersKey struct{}
 
-// withStandIn is onlyName for a GET. Its stand-in is the name that the PUT's twin has most likely taken.
+// withStandIn is onlyName for a GET. Its stand-in is the name that the PUT's eager hedge has most likely taken.
 func withStandIn(ctx context.Context, name string, endpoints int) *nameChoice {
 	choice := onlyName(name)
 	others, _ := ctx.Value(othersKey{}).(func(string) []string)

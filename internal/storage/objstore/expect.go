@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 )
 
-// ErrChanged refuses a PUT whose body is not what its caller has vouched for. Nothing was sent.
+// ErrChanged refuses a PUT whose body is not what its caller has verified. Nothing was sent.
 var ErrChanged = errors.New("the body changed in memory before it was uploaded")
 
 type expectedKey struct{}

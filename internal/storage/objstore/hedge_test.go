@@ -96,13 +96,13 @@ func TestFailedPutRacingItsHedgeIsNeverASuccess(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		script := rapid.SliceOfN(steps, 1, 6).Draw(rt, "script")
 		ctx := context.Background()
-		if rapid.Bool().Draw(rt, "twinned") {
+		if rapid.Bool().Draw(rt, "eager") {
 			ctx = Urgent(ctx)
 		}
 		var winner int
 		var err error
 		synctest.Test(t, func(*testing.T) {
-			defer time.Sleep(twinLinger)
+			defer time.Sleep(eagerLinger)
 			winner, _, err = playIn(ctx, testHedger(), 0, script...)
 		})
 		if s := script[min(winner, len(script)-1)]; err == nil && (s.err != nil || s.after == forever) {
@@ -257,7 +257,7 @@ func TestAnAnswerOfNotFoundPaysForHedges(t *testing.T) {
 	})
 }
 
-func TestOnlyAnUrgentGetOfMiddleSizeOnAClearLinkHasTwoTwins(t *testing.T) {
+func TestOnlyAnUrgentGetOfMiddleSizeOnAClearLinkHasTwoEagerHedges(t *testing.T) {
 	for _, c := range []struct {
 		op       Op
 		bytes    int64
@@ -271,7 +271,7 @@ func TestOnlyAnUrgentGetOfMiddleSizeOnAClearLinkHasTwoTwins(t *testing.T) {
 		{op: OpPut, bytes: minTripletBytes, attempts: 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			defer time.Sleep(twinLinger)
+			defer time.Sleep(eagerLinger)
 			h := testHedger()
 			if c.wasFull {
 				h.uplink.fullUntil = time.Now()

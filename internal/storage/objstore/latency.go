@@ -14,8 +14,8 @@ const (
 	historyStep = 16
 	priorSlow   = 2
 
-	// minPatience keeps a very fast store from being hedged for scheduling noise.
-	minPatience = 25 * time.Millisecond
+	// minHedgeDelay keeps a very fast store from being hedged for scheduling noise.
+	minHedgeDelay = 25 * time.Millisecond
 	// slack keeps a very steady store from being hedged for its usual time.
 	slack = time.Millisecond
 )
@@ -27,11 +27,11 @@ func nominal(size int64) time.Duration {
 }
 
 // A class is requests that should take about as long: one kind, sizes within
-// a factor of four (or all below 1 MiB), and all with a twin or all without.
+// a factor of four (or all below 1 MiB), and all with an eager hedge or all without.
 type class struct {
-	op      Op
-	size    int
-	twinned bool
+	op    Op
+	size  int
+	eager bool
 }
 
 func classOf(op Op, size int64) class {
@@ -81,10 +81,10 @@ func (l *latencies) slow(c *call, p policy) time.Duration {
 		return priorSlow * nominal(c.bytes)
 	}
 	quantile := p.quantile
-	if c.twinned {
-		quantile = p.twinQuantile
+	if c.eager {
+		quantile = p.eagerQuantile
 	}
 	n := len(h.sorted)
 	multiple := min(h.sorted[int(quantile*float64(n))], p.maxMedians*h.sorted[n/2])
-	return max(time.Duration(multiple*float64(nominal(c.bytes)))+slack, minPatience)
+	return max(time.Duration(multiple*float64(nominal(c.bytes)))+slack, minHedgeDelay)
 }

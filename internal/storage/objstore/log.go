@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// logFolders hold the segments and the notes of commits, for which clients wait.
+// logFolders hold the segments and the offset records, for which clients wait.
 // Log buckets take the key ranges of these (see Spread), and nothing else. They are in order.
 var logFolders = []string{"log/", "offsets/"}
 
@@ -52,7 +52,7 @@ type logBucket struct {
 //   - Where a writer and a restore have each got a name in some buckets, the main one has the outcome (log_fence.go).
 //
 // So a PUT that failed may show up later, as in any bucket. But it may also vanish again, so
-// whoever builds on an object for which no writer has vouched must read it as Lasting.
+// whoever builds on an object that no writer has confirmed must read it as Lasting.
 type LogStore struct {
 	Store // the main bucket
 
@@ -109,7 +109,7 @@ func isInLog(name string) bool {
 }
 
 // forOneBucket strips a context of what is meant for a store that is alone. The
-// other buckets do the job of a twin, and copies count only under the same name.
+// other buckets do the job of an eager hedge, and copies count only under the same name.
 func forOneBucket(ctx context.Context) context.Context {
 	if IsUrgent(ctx) {
 		ctx = Foreground(ctx)

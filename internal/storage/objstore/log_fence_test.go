@@ -82,7 +82,7 @@ func TestAFenceOutlastsTheLossOfOneLogBucketAfterAnother(t *testing.T) {
 		r.delay(2, 0)
 		for lost := range LogBucketCount {
 			r.empty(lost)
-			r.mend()
+			r.repair()
 		}
 		if err := Create(t.Context(), r, contested, testSegment); !errors.Is(err, ErrExists) {
 			t.Errorf("the writer: %v", err)

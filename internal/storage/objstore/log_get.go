@@ -40,8 +40,8 @@ func (l *LogStore) Get(ctx context.Context, name string, r Range) ([]byte, error
 	p := newPoll(l, func(b *logBucket) ([]byte, error) { return b.Store.Get(asking, name, r) })
 	enough := func() bool { return len(p.copies(r)) >= wanted }
 	order := l.readOrder(l.reads.source(name, r))
-	patience := lateMedians*time.Duration(l.medianGet.Load()) + perMiB(logGetPerMiB, r.Length)
-	p.askFirst(order[:wanted], patience)
+	hedgeDelay := lateMedians*time.Duration(l.medianGet.Load()) + perMiB(logGetPerMiB, r.Length)
+	p.askFirst(order[:wanted], hedgeDelay)
 	doubt := p.awaitVerdict(asking, enough)
 
 	copies := p.copies(r)
@@ -81,7 +81,7 @@ func (p *poll) copies(r Range) (found []logReply) {
 
 // getElsewhere ends a read for which no log bucket has a copy. doubt is why one of them still might.
 func (l *LogStore) getElsewhere(ctx context.Context, name string, r Range, p *poll, doubt error) ([]byte, error) {
-	// The main bucket comes last, since Mend copies to it before a log bucket counts as intact.
+	// The main bucket comes last, since Repair copies to it before a log bucket counts as intact.
 	data, err := l.Store.Get(ctx, name, r)
 	switch {
 	case err == nil:

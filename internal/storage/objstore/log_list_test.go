@@ -67,7 +67,7 @@ func TestOnlyAListingOfEveryBucketProvesThatBytesAreGone(t *testing.T) {
 		if listError(FromEveryBucket(t.Context()), r) == nil {
 			t.Error("it succeeds without the bucket that still has them")
 		}
-		r.delay(2, 10*thirdPatience)
+		r.delay(2, 10*thirdWait)
 		var left []Object
 		for o, err := range r.List(FromEveryBucket(t.Context()), "log/") {
 			if err != nil {

@@ -19,7 +19,7 @@ const ownerFolder = "owner/"
 // fencesMark says that a log bucket has been given the fences from before its owner mark.
 const fencesMark = ownerFolder + "has-fences"
 
-// maxParallelCopies bounds the segments that Mend holds in memory.
+// maxParallelCopies bounds the segments that Repair holds in memory.
 const maxParallelCopies = 16
 
 // ErrForeignLogBucket means that a log bucket serves another cluster, or another copy of this one's main bucket.
@@ -118,9 +118,9 @@ func (l *LogStore) CheckOwner(ctx context.Context, cluster string) (whole bool, 
 	return len(s.intact) >= logQuorum, err
 }
 
-// Mend makes a cluster's own each log bucket that is new or has been emptied. It returns their names, also with an error.
+// Repair makes a cluster's own each log bucket that is new or has been emptied. It returns their names, also with an error.
 // First it preserves every object that is left with one copy, since the other may have been there.
-func (l *LogStore) Mend(ctx context.Context, cluster string) (mended []string, _ error) {
+func (l *LogStore) Repair(ctx context.Context, cluster string) (repaired []string, _ error) {
 	if l == nil {
 		return nil, nil
 	}
@@ -137,18 +137,18 @@ func (l *LogStore) Mend(ctx context.Context, cluster string) (mended []string, _
 	}
 	for _, b := range s.unmarked {
 		if err := b.Store.Put(ctx, l.ownerMark(cluster), nil); err != nil {
-			return mended, fmt.Errorf("log bucket %s: %w", b.Name, err)
+			return repaired, fmt.Errorf("log bucket %s: %w", b.Name, err)
 		}
-		mended = append(mended, b.Name)
+		repaired = append(repaired, b.Name)
 	}
 
 	// These may be many, and a bucket's word on what it lacks is good without them.
 	for _, b := range s.lackingFences {
 		if err := l.giveFences(ctx, b); err != nil {
-			return mended, fmt.Errorf("copying the fences to log bucket %s: %w", b.Name, err)
+			return repaired, fmt.Errorf("copying the fences to log bucket %s: %w", b.Name, err)
 		}
 	}
-	return mended, nil
+	return repaired, nil
 }
 
 func (l *LogStore) giveFences(ctx context.Context, b *logBucket) error {

@@ -8,11 +8,11 @@ import (
 	"time"
 )
 
-// Once two log buckets have answered, the third may be silent for thirdPatience,
-// or for avoidedPatience if it has been so before.
+// Once two log buckets have answered, the third may be silent for thirdWait,
+// or for avoidedWait if it has been so before.
 const (
-	thirdPatience   = time.Second
-	avoidedPatience = 100 * time.Millisecond
+	thirdWait   = time.Second
+	avoidedWait = 100 * time.Millisecond
 )
 
 // A poll puts one request to the log buckets. The requests end with the call's context, and its caller ends those that are left over.
@@ -85,9 +85,9 @@ func (p *poll) first(err error) *logReply {
 }
 
 // askFirst gives some buckets a head start.
-func (p *poll) askFirst(buckets []*logBucket, patience time.Duration) {
+func (p *poll) askFirst(buckets []*logBucket, hedgeDelay time.Duration) {
 	p.ask(buckets)
-	late := time.NewTimer(patience)
+	late := time.NewTimer(hedgeDelay)
 	defer late.Stop()
 	for p.pending > 0 {
 		select {
@@ -151,10 +151,10 @@ func (p *poll) awaitVerdict(ctx context.Context, enough func() bool) error {
 // awaitThird waits for the last bucket for as long as that shows signs of life.
 func (p *poll) awaitThird(enough func() bool) {
 	p.ask(p.log.buckets)
-	patience := thirdPatience
+	hedgeDelay := thirdWait
 	for _, b := range p.log.buckets {
 		if b.avoided() {
-			patience = avoidedPatience
+			hedgeDelay = avoidedWait
 		}
 	}
 	for p.pending > 0 && !enough() {
@@ -162,11 +162,11 @@ func (p *poll) awaitThird(enough func() bool) {
 		select {
 		case reply := <-p.replies:
 			p.take(reply)
-		case <-time.After(patience):
+		case <-time.After(hedgeDelay):
 			if p.progress.Load() == before {
 				return
 			}
-			patience = thirdPatience
+			hedgeDelay = thirdWait
 		}
 	}
 }

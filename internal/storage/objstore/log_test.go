@@ -38,19 +38,19 @@ func inLogRig(t *testing.T, test func(*testing.T, *logRig)) {
 			buckets[i] = LogBucket{Name: fmt.Sprint("log-", i), Store: r.ways[i], Near: i == 0}
 		}
 		r.LogStore = NewLogStore(r.main, "main", buckets)
-		r.mend()
+		r.repair()
 		test(t, r)
 		time.Sleep(time.Minute)
 	})
 }
 
-func (r *logRig) mend() []string {
+func (r *logRig) repair() []string {
 	r.t.Helper()
-	mended, err := r.Mend(r.t.Context(), testCluster)
+	repaired, err := r.Repair(r.t.Context(), testCluster)
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	return mended
+	return repaired
 }
 
 func (r *logRig) delay(bucket int, d time.Duration) {
@@ -150,11 +150,11 @@ func TestOneLogBucketAloneStoresAndDeniesNothing(t *testing.T) {
 	})
 }
 
-func TestAnEmptiedLogBucketDeniesNothingUntilItIsMended(t *testing.T) {
+func TestAnEmptiedLogBucketDeniesNothingUntilItIsRepaired(t *testing.T) {
 	inLogRig(t, func(t *testing.T, r *logRig) {
 		stored := []string{r.putWithout(0)}
 		r.empty(1)
-		r.delay(2, 10*thirdPatience)
+		r.delay(2, 10*thirdWait)
 		wantOnly(t, r, stored)
 
 		r.fail(2)
@@ -164,13 +164,13 @@ func TestAnEmptiedLogBucketDeniesNothingUntilItIsMended(t *testing.T) {
 		if listError(t.Context(), r) == nil {
 			t.Error("a listing has succeeded that lacks a stored object")
 		}
-		if mended, err := r.Mend(t.Context(), testCluster); err == nil {
-			t.Errorf("%q was mended from one other bucket", mended)
+		if repaired, err := r.Repair(t.Context(), testCluster); err == nil {
+			t.Errorf("%q was repaired from one other bucket", repaired)
 		}
 
 		r.delay(2, 0)
-		if mended := r.mend(); !slices.Equal(mended, []string{"log-1"}) {
-			t.Errorf("mended %q", mended)
+		if repaired := r.repair(); !slices.Equal(repaired, []string{"log-1"}) {
+			t.Errorf("repaired %q", repaired)
 		}
 		r.fail(2)
 		wantOnly(t, r, stored)
@@ -274,7 +274,7 @@ func TestLogBucketsOfAnotherClusterOrAnotherMainBucketAreRefused(t *testing.T) {
 			t.Errorf("the stored marks have changed to %q", got)
 		}
 		r.empty(0)
-		if _, err := r.Mend(t.Context(), "K456"); !errors.Is(err, ErrForeignLogBucket) {
+		if _, err := r.Repair(t.Context(), "K456"); !errors.Is(err, ErrForeignLogBucket) {
 			t.Errorf("for another cluster: %v", err)
 		}
 		r.mainName = "copy"

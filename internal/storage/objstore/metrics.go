@@ -17,7 +17,7 @@ type metrics struct {
 	failures       *prometheus.CounterVec
 	seconds        *prometheus.HistogramVec
 	hedgesRefused  prometheus.Counter
-	twinsRefused   prometheus.Counter
+	eagerRefused   prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -25,7 +25,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	m := &metrics{
 		requests: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_objstore_requests_total",
-			Help: "Requests sent to the object store, by why: first, twin, hedge, retry or probe.",
+			Help: "Requests sent to the object store, by why: first, twin (an eager hedge), hedge, retry or probe.",
 		}, []string{"op", "why"}),
 		requestBytes: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_objstore_request_bytes_total",
@@ -52,9 +52,9 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 			Name: "tarn_objstore_hedges_refused_total",
 			Help: "Hedges that were due but not sent, because too few calls succeed, or the store has a long queue.",
 		}),
-		twinsRefused: with.NewCounter(prometheus.CounterOpts{
+		eagerRefused: with.NewCounter(prometheus.CounterOpts{
 			Name: "tarn_objstore_twins_refused_total",
-			Help: "Urgent calls that got no twin, because the store seems overloaded.",
+			Help: "Urgent calls that got no eager hedge, because the store seems overloaded.",
 		}),
 	}
 	// A series that is born with its first failure would hide that one from rate().

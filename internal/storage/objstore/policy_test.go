@@ -31,8 +31,8 @@ type writer struct {
 }
 
 var (
-	hedging  = writer{100 * ms, Foreground}
-	twinning = writer{100 * ms, Urgent}
+	hedging = writer{100 * ms, Foreground}
+	eagerly = writer{100 * ms, Urgent}
 )
 
 // simulate writes 1 MiB segments, in virtual time, to a store that follows a
@@ -45,7 +45,7 @@ func simulate(t *testing.T, p policy, w writer, profileName string, segments int
 	}
 	o.put = make([]time.Duration, segments)
 	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(twinLinger)
+		defer time.Sleep(eagerLinger)
 		h := newHedger(p, newMetrics(nil))
 		var mu sync.Mutex
 		var wg sync.WaitGroup
@@ -110,7 +110,7 @@ func TestDefaultPolicyCutsTheTailCheaply(t *testing.T) {
 	}
 }
 
-func TestTwinsShortenTheWaitOnEveryProfile(t *testing.T) {
+func TestEagerHedgesShortenTheWaitOnEveryProfile(t *testing.T) {
 	policies, segments := []policy{defaultPolicy}, 5000
 	if *comparePolicies {
 		segments = 100_000
@@ -118,18 +118,18 @@ func TestTwinsShortenTheWaitOnEveryProfile(t *testing.T) {
 	}
 	for _, profile := range []string{"standard", "storm", "spells"} {
 		for _, p := range policies {
-			alone, twinned := simulate(t, p, hedging, profile, segments), simulate(t, p, twinning, profile, segments)
-			for _, o := range []outcome{alone, twinned} {
+			alone, eager := simulate(t, p, hedging, profile, segments), simulate(t, p, eagerly, profile, segments)
+			for _, o := range []outcome{alone, eager} {
 				t.Logf("%s %+v: in order p50 %v, p99 %v, p99.9 %v; %.3f PUTs a segment",
 					profile, p, quantile(o.commit, 0.5), quantile(o.commit, 0.99), quantile(o.commit, 0.999), o.attempts)
 			}
 			for _, q := range []float64{0.5, 0.99} {
-				if with, without := quantile(twinned.commit, q), quantile(alone.commit, q); with >= without {
-					t.Errorf("%s: quantile %v is %v with twins, and %v without", profile, q, with, without)
+				if with, without := quantile(eager.commit, q), quantile(alone.commit, q); with >= without {
+					t.Errorf("%s: quantile %v is %v with eager hedges, and %v without", profile, q, with, without)
 				}
 			}
-			if twinned.attempts < 2 || twinned.attempts > 2.25 {
-				t.Errorf("%s: %.3f PUTs a segment, want a twin for each and few hedges", profile, twinned.attempts)
+			if eager.attempts < 2 || eager.attempts > 2.25 {
+				t.Errorf("%s: %.3f PUTs a segment, want an eager hedge for each and few other hedges", profile, eager.attempts)
 			}
 		}
 	}
@@ -147,7 +147,7 @@ func TestCompareWaysToSpendTheSamePuts(t *testing.T) {
 		policy
 		writer
 	}{
-		{"twins", defaultPolicy, twinning},
+		{"eager hedges", defaultPolicy, eagerly},
 		{"early hedges", early, writer{62 * ms, Foreground}},
 		{"more flushes", defaultPolicy, writer{53 * ms, Foreground}},
 	} {

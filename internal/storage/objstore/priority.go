@@ -22,7 +22,7 @@ func Foreground(ctx context.Context) context.Context {
 }
 
 // Urgent is Foreground for calls that are worth twice their price. Each starts a
-// second attempt, its twin, at once, unless the store seems overloaded.
+// second attempt, an eager hedge, at once, unless the store seems overloaded.
 func Urgent(ctx context.Context) context.Context {
 	return context.WithValue(ctx, priorityKey{}, urgent)
 }

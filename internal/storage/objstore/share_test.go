@@ -93,13 +93,13 @@ func TestAStoreThatFailsEverythingGetsFewRetriesAndAllCallsEndSoonAfterIt(t *tes
 	synctest.Test(t, func(t *testing.T) {
 		const calls, outage = 1000, 20 * time.Second
 		h := newHedger(defaultPolicy, newMetrics(nil))
-		mended := time.Now().Add(outage)
+		repaired := time.Now().Add(outage)
 		var failed atomic.Int64
 		var wg sync.WaitGroup
 		for range calls {
 			wg.Go(func() {
 				_, err := race(t.Context(), h, OpPut, 0, func(ctx context.Context, _ attempt) (any, error) {
-					if time.Now().Before(mended) {
+					if time.Now().Before(repaired) {
 						failed.Add(1)
 						return nil, errBroken
 					}
@@ -112,8 +112,8 @@ func TestAStoreThatFailsEverythingGetsFewRetriesAndAllCallsEndSoonAfterIt(t *tes
 		}
 		wg.Wait()
 		retries, most := failed.Load()-calls, int64(maxSaved+1+outage/freeRetryEvery)
-		t.Logf("%d retries failed, and the last call ended %v after the outage", retries, time.Since(mended))
-		if retries > most || time.Since(mended) > 4*time.Second {
+		t.Logf("%d retries failed, and the last call ended %v after the outage", retries, time.Since(repaired))
+		if retries > most || time.Since(repaired) > 4*time.Second {
 			t.Errorf("want at most %d, and 4s", most)
 		}
 	})

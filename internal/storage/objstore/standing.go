@@ -97,7 +97,7 @@ type entry struct {
 	failed   bool
 }
 
-// enter chooses the endpoint for an attempt. The first and its twin go to the
+// enter chooses the endpoint for an attempt. The first and its eager hedge go to the
 // name's home, and each hedge or retry to the next endpoint that will do.
 func (c *contest) enter(a attempt, name string) *entry {
 	c.mu.Lock()

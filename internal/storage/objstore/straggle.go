@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// StragglingAfter is the usual patience of a caller that could use another name. Hedges have had their chance by then.
+	// StragglingAfter is the usual timeout of a caller that could use another name. Hedges have had their chance by then.
 	StragglingAfter = 700 * time.Millisecond
 	// MaxNames are tried for one object at most.
 	MaxNames = 6
 
-	// stragglingPerMiB is added to a caller's patience.
+	// stragglingPerMiB is added to a caller's timeout.
 	stragglingPerMiB = 100 * time.Millisecond
 	// A call is no straggler until it has taken stragglingRatio times as long as any of the last few of its class.
 	stragglingRatio = 2
@@ -30,36 +30,36 @@ const (
 // ErrStraggling means that a call was given up because it took long while others were quick. A PUT may still take effect.
 var ErrStraggling = errors.New("objstore: no answer for this object, while the store answers for others")
 
-// An impatience travels in the context, so it passes through every Store that wraps another.
-type impatience struct {
-	patience time.Duration
-	tell     func() // in place of ending the call, unless it is nil
+// A straggleLimit travels in the context, so it passes through every Store that wraps another.
+type straggleLimit struct {
+	timeout time.Duration
+	tell    func() // in place of ending the call, unless it is nil
 }
 
-type impatienceKey struct{}
+type straggleLimitKey struct{}
 
-// Impatient lets a Watched end each call with ErrStraggling once patience has passed. Zero takes that back.
+// WithStraggleTimeout lets a Watched end each call with ErrStraggling once timeout has passed. Zero takes that back.
 //
-// That never happens while the store is slow for all. But the caller should be more patient with each try.
-func Impatient(ctx context.Context, patience time.Duration) context.Context {
-	return OnStraggling(ctx, patience, nil)
+// That never happens while the store is slow for all. But the caller should allow more time with each try.
+func WithStraggleTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return OnStraggling(ctx, timeout, nil)
 }
 
-// OnStraggling is Impatient for a caller that lets the call go on, and tries something else beside it.
+// OnStraggling is WithStraggleTimeout for a caller that lets the call go on, and tries something else beside it.
 // tell is called at most once for each call, before that returns, and must not wait.
-func OnStraggling(ctx context.Context, patience time.Duration, tell func()) context.Context {
-	return context.WithValue(ctx, impatienceKey{}, impatience{patience, tell})
+func OnStraggling(ctx context.Context, timeout time.Duration, tell func()) context.Context {
+	return context.WithValue(ctx, straggleLimitKey{}, straggleLimit{timeout, tell})
 }
 
 // Renaming calls write again for as long as it straggles, a few times at most. Each time it must take new names.
-// Only the last two tries are more patient, in case the object is just large: a run of bad luck is likelier.
+// Only the last two tries are allowed longer, in case the object is just large: a run of bad luck is likelier.
 func Renaming(ctx context.Context, write func(context.Context) error) (err error) {
-	caller, _ := ctx.Value(impatienceKey{}).(impatience)
+	caller, _ := ctx.Value(straggleLimitKey{}).(straggleLimit)
 	for try := range MaxNames {
 		if try >= MaxNames-2 {
-			caller.patience *= 2
+			caller.timeout *= 2
 		}
-		if err = write(Impatient(ctx, caller.patience)); !errors.Is(err, ErrStraggling) {
+		if err = write(WithStraggleTimeout(ctx, caller.timeout)); !errors.Is(err, ErrStraggling) {
 			break
 		}
 	}
@@ -80,8 +80,8 @@ type stragglers struct {
 // watch times one call, which uses the context that it returns. end takes the call's error, and gives the one to return.
 func (s *stragglers) watch(ctx context.Context, op Op, size int64) (_ context.Context, end func(error) error) {
 	began, kind := time.Now(), classOf(op, size)
-	caller, _ := ctx.Value(impatienceKey{}).(impatience)
-	if caller.patience == 0 {
+	caller, _ := ctx.Value(straggleLimitKey{}).(straggleLimit)
+	if caller.timeout == 0 {
 		return ctx, func(err error) error {
 			s.note(kind, began, err)
 			return err
@@ -90,7 +90,7 @@ func (s *stragglers) watch(ctx context.Context, op Op, size int64) (_ context.Co
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	done := make(chan struct{})
-	watchdog := time.AfterFunc(caller.patience+perMiB(stragglingPerMiB, size), func() {
+	watchdog := time.AfterFunc(caller.timeout+perMiB(stragglingPerMiB, size), func() {
 		defer close(done)
 		for !s.isStraggling(ctx, kind, began) {
 			if sleep(ctx, overdueCheckEvery) != nil {

@@ -8,16 +8,16 @@ import (
 	"time"
 )
 
-func TestAnImpatientCallEndsOnlyIfItAloneIsSlow(t *testing.T) {
+func TestACallWithAStraggleTimeoutEndsOnlyIfItAloneIsSlow(t *testing.T) {
 	const slow, quick = 5 * time.Second, 100 * time.Millisecond
 	for name, c := range map[string]struct {
-		patience, earlier, others time.Duration // the times of a PUT before it, and of all GETs
-		want                      error
+		timeout, earlier, others time.Duration // the times of a PUT before it, and of all GETs
+		want                     error
 	}{
-		"it alone":              {time.Second, quick, quick, ErrStraggling},
-		"it alone, but patient": {0, quick, quick, nil},
-		"all from now on":       {time.Second, quick, slow, nil},
-		"all of its kind":       {time.Second, slow, quick, nil},
+		"it alone":                        {time.Second, quick, quick, ErrStraggling},
+		"it alone, but without a timeout": {0, quick, quick, nil},
+		"all from now on":                 {time.Second, quick, slow, nil},
+		"all of its kind":                 {time.Second, slow, quick, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -38,7 +38,7 @@ func TestAnImpatientCallEndsOnlyIfItAloneIsSlow(t *testing.T) {
 					t.Fatal(err)
 				}
 				time.Sleep(time.Second)
-				if err := watched.Put(Impatient(t.Context(), c.patience), "this", nil); !errors.Is(err, c.want) {
+				if err := watched.Put(WithStraggleTimeout(t.Context(), c.timeout), "this", nil); !errors.Is(err, c.want) {
 					t.Errorf("got %v, want %v", err, c.want)
 				}
 			})

@@ -13,17 +13,17 @@ const (
 	// and that is at least minTroubled. The period outlasts a bad second.
 	strainPeriod = 3 * time.Second
 	minTroubled  = 4
-	// strainRest is long, since twins that have overloaded a store will do so again. But a new seat's backlog, or
+	// strainRest is long, since eager hedges that have overloaded a store will do so again. But a new seat's backlog, or
 	// a few seconds of a noisy machine, make calls slow too. So the first rest for that in strainMemory is shorter.
 	strainRest      = 30 * time.Second
 	firstStrainRest = strainPeriod + time.Second
 	strainMemory    = 2 * strainRest
 
-	// A store that has answered nothing for silenceLimit gets no twins either.
+	// A store that has answered nothing for silenceLimit gets no eager hedges either.
 	silenceLimit = time.Second
 )
 
-// strain judges from foreground calls whether the store, or the way to it, has room for twins.
+// strain judges from foreground calls whether the store, or the way to it, has room for eager hedges.
 type strain struct {
 	mu              sync.Mutex
 	periodBegan     time.Time
@@ -34,7 +34,7 @@ type strain struct {
 	owedSince       time.Time // of the first call since the last one ended; zero if there is none
 }
 
-// begin notes a call, and reports whether it may have a twin.
+// begin notes a call, and reports whether it may have an eager hedge.
 func (s *strain) begin(now time.Time) (room bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -67,10 +67,10 @@ func (s *strain) end(now time.Time, slow, failed bool) {
 	}
 }
 
-// rest stops twins, for a period that was strained and ended at a moment.
+// rest stops eager hedges, for a period that was strained and ended at a moment.
 func (s *strain) rest(ended time.Time) {
-	// Trouble that goes on without twins says nothing new about them.
-	if hadTwins := s.until.Before(s.periodBegan); hadTwins {
+	// Trouble that goes on without eager hedges says nothing new about them.
+	if hadEager := s.until.Before(s.periodBegan); hadEager {
 		s.relapsed = ended.Sub(s.until) < strainMemory
 	}
 	s.until = ended.Add(firstStrainRest)

@@ -125,7 +125,7 @@ func (t *throttle) await(ctx context.Context) error {
 }
 
 // admit is await for a call's first attempt, which must not be hedged for the time that it waits here.
-// It returns the call's context, which has no twin while requests are paced.
+// It returns the call's context, which has no eager hedge while requests are paced.
 func (t *throttle) admit(ctx context.Context) (context.Context, error) {
 	if t.gap() == 0 || priorityOf(ctx) == probing {
 		return ctx, nil

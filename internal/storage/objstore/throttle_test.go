@@ -60,13 +60,13 @@ func (c *crowd) write(ctx context.Context, d time.Duration, accepts func() bool)
 		})
 	}
 	writers.Wait()
-	time.Sleep(twinLinger)
+	time.Sleep(eagerLinger)
 }
 
 func TestNodesTogetherSendLittleMoreThanARangeAllows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const nodes, budget, seconds = 20, 300, 60
-		c := newCrowd(nodes) // it would store 800 a second, with as many twins
+		c := newCrowd(nodes) // it would store 800 a second, with as many eager hedges
 		c.write(t.Context(), seconds*time.Second, rate.NewLimiter(budget, budget).Allow)
 		sent, stored := c.sent.Load()/seconds, c.stored.Load()/seconds
 		t.Logf("%d sent and %d stored a second; %d calls took over 3 s", sent, stored, c.slow.Load())

@@ -6,15 +6,15 @@ import (
 	"time"
 )
 
-// Twins double what a node sends. On a link without room for that, each second of them leaves
+// Eager hedges double what a node sends. On a link without room for that, each second of them leaves
 // a queue that takes many to drain, and hedges then join that queue. strain needs seconds to be sure.
 // So two slow PUTs in a row stop the extra copies at once, though at first only briefly.
 // See journal/copies-of-a-segment.md.
 const (
 	minUplinkRest = time.Second
-	// The rest is four times as long, up to strainRest, if the link fills again within trialTwins, or stays full.
-	trialTwins = 30
-	standstill = 500 * time.Millisecond
+	// The rest is four times as long, up to strainRest, if the link fills again within trialHedges, or stays full.
+	trialHedges = 30
+	standstill  = 500 * time.Millisecond
 )
 
 // uplink judges from foreground PUTs whether the way to the store is full.
@@ -26,19 +26,19 @@ type uplink struct {
 	moved                time.Time // when one last succeeded
 	lateInOrder          bool      // that one was slow, and the oldest
 	rest                 time.Duration
-	twins                int // since it was last full
+	eagerHedges          int // since it was last full
 	fullSince, fullUntil time.Time
 }
 
-// begin notes a PUT, and reports whether it gets a twin.
-func (u *uplink) begin(c *call, wantsTwin bool) bool {
+// begin notes a PUT, and reports whether it gets an eager hedge.
+func (u *uplink) begin(c *call, wantsEager bool) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.line = append(u.line, c)
-	if u.isFull() || !wantsTwin {
+	if u.isFull() || !wantsEager {
 		return false
 	}
-	u.twins++
+	u.eagerHedges++
 	return true
 }
 
@@ -56,7 +56,7 @@ func (u *uplink) end(c *call, succeeded bool) {
 }
 
 func (u *uplink) wasFullLately() bool {
-	return u.twins < trialTwins && time.Since(u.fullUntil) < 2*strainRest
+	return u.eagerHedges < trialHedges && time.Since(u.fullUntil) < 2*strainRest
 }
 
 // hasBeenClear reports whether the link has not been full for a long while.
@@ -66,7 +66,7 @@ func (u *uplink) hasBeenClear() bool {
 	return time.Since(u.fullUntil) > 2*strainRest
 }
 
-// isOnTrial reports whether the link has been full twice in a row or for long, and has not carried many twins since.
+// isOnTrial reports whether the link has been full twice in a row or for long, and has not carried many eager hedges since.
 func (u *uplink) isOnTrial() bool { return u.wasFullLately() && u.rest > minUplinkRest }
 
 // isFull also begins or prolongs a rest, if PUTs queue now.
@@ -81,11 +81,11 @@ func (u *uplink) isFull() bool {
 	if !u.wasFullLately() {
 		u.rest = minUplinkRest
 		u.fullSince = now
-	} else if u.twins > 0 || now.Sub(u.fullSince) > 2*u.rest {
+	} else if u.eagerHedges > 0 || now.Sub(u.fullSince) > 2*u.rest {
 		u.fullSince = now
 		u.rest = min(4*u.rest, strainRest)
 	}
-	u.twins = 0
+	u.eagerHedges = 0
 	u.fullUntil = now.Add(u.rest)
 	return true
 }
@@ -95,6 +95,6 @@ func (u *uplink) isFull() bool {
 func (u *uplink) explains(c *call) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	crowded := u.isFull() || c.twinned && u.isOnTrial()
+	crowded := u.isFull() || c.eager && u.isOnTrial()
 	return crowded && time.Since(u.moved) < standstill && slices.Contains(u.line, c)
 }

@@ -13,21 +13,21 @@ import (
 )
 
 const (
-	// Patience is long enough for a hedged request, however unlucky.
-	Patience = 4 * time.Second
+	// SilenceTimeout is long enough for a hedged request, however unlucky.
+	SilenceTimeout = 4 * time.Second
 
 	checkEvery = time.Second
 	probeEvery = 700 * time.Millisecond
-	// queuedProbeEvery takes the place of probeEvery while the store has a queue. It leaves a second try within Patience.
+	// queuedProbeEvery takes the place of probeEvery while the store has a queue. It leaves a second try within SilenceTimeout.
 	queuedProbeEvery = 3 * probeEvery
 
 	// A store that answers late is given slowAnswers times the slowest of its last
-	// rememberedAnswers before it counts as silent, up to MaxPatience.
+	// rememberedAnswers before it counts as silent, up to MaxSilenceTimeout.
 	slowAnswers       = 1.5
 	rememberedAnswers = 8
 	answerMemory      = time.Minute
-	// MaxPatience is the longest that a node waits for a store which is late.
-	MaxPatience = 12 * time.Second
+	// MaxSilenceTimeout is the longest that a node waits for a store which is late.
+	MaxSilenceTimeout = 12 * time.Second
 )
 
 // A Watched is a Store that notices when it is no longer answered. A node that
@@ -68,7 +68,7 @@ func (a *answerTimes) note(began time.Time, err error) {
 func (a *answerTimes) showQueue() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return time.Since(a.last) < Patience && a.took[a.count%rememberedAnswers] > probeEvery
+	return time.Since(a.last) < SilenceTimeout && a.took[a.count%rememberedAnswers] > probeEvery
 }
 
 // allowance is how long the next answer may take, to judge by the latest.
@@ -78,7 +78,7 @@ func (a *answerTimes) allowance() time.Duration {
 	if time.Since(a.last) > answerMemory {
 		return 0
 	}
-	return min(time.Duration(slowAnswers*float64(slices.Max(a.took[:]))), MaxPatience)
+	return min(time.Duration(slowAnswers*float64(slices.Max(a.took[:]))), MaxSilenceTimeout)
 }
 
 // A way is one kind of call.
@@ -188,8 +188,8 @@ func (y *way) silentFor(start time.Time) time.Duration {
 
 // A trial is how probes decide whether a way works.
 type trial struct {
-	// patience is asked again as time passes, since late answers may lengthen it.
-	patience func() time.Duration
+	// timeout is called again as time passes, since late answers may lengthen it.
+	timeout func() time.Duration
 	// queuedGap is the time between probes while the store has a queue.
 	queuedGap time.Duration
 }
@@ -205,12 +205,12 @@ func (w *Watched) works(ctx context.Context, t trial, y *way) bool {
 	began := time.Now()
 	var sent time.Time
 	for ctx.Err() == nil && y.answers.Load() == before {
-		left := t.patience() - time.Since(began)
+		left := t.timeout() - time.Since(began)
 		if left <= 0 {
 			y.failed.Store(true)
 			break
 		}
-		queued := w.answers.showQueue() || time.Since(began) >= Patience
+		queued := w.answers.showQueue() || time.Since(began) >= SilenceTimeout
 		if !queued || time.Since(sent) >= t.queuedGap {
 			sent = time.Now()
 			probes.Go(func() {
@@ -243,11 +243,11 @@ func (w *Watched) all(ctx context.Context, t trial, ways ...*way) bool {
 }
 
 // Answers reports whether the store answers both a read and a write within
-// patience, on top of the time that its latest answers allow. When a store turns
+// timeout, on top of the time that its latest answers allow. When a store turns
 // late, its quickest answers come first, so that time alone is too short.
-func (w *Watched) Answers(ctx context.Context, patience time.Duration) bool {
+func (w *Watched) Answers(ctx context.Context, timeout time.Duration) bool {
 	t := trial{
-		patience: func() time.Duration { return min(patience+w.answers.allowance(), MaxPatience) },
+		timeout: func() time.Duration { return min(timeout+w.answers.allowance(), MaxSilenceTimeout) },
 		// In a queue a later probe does not overtake an earlier one, and only lengthens the wait for everybody.
 		queuedGap: queuedProbeEvery,
 	}
@@ -255,10 +255,10 @@ func (w *Watched) Answers(ctx context.Context, patience time.Duration) bool {
 }
 
 // AwaitSilence returns once reads or writes have gone unanswered for a second, or for
-// as long as the latest answers allow, and then a probe for patience. So a store that
+// as long as the latest answers allow, and then a probe for timeout. So a store that
 // is only late gets no probes. It fails only if ctx ends. It is for one caller at a time.
-func (w *Watched) AwaitSilence(ctx context.Context, patience time.Duration) error {
-	t := trial{patience: func() time.Duration { return patience }, queuedGap: probeEvery}
+func (w *Watched) AwaitSilence(ctx context.Context, timeout time.Duration) error {
+	t := trial{timeout: func() time.Duration { return timeout }, queuedGap: probeEvery}
 	owedSince := map[*way]time.Time{}
 	for ctx.Err() == nil {
 		var silent []*way
@@ -304,7 +304,7 @@ func (w *Watched) While(ctx context.Context, log *slog.Logger, work func(context
 			return
 		}
 		log.Warn("the store does not answer; leaving this node's work to the others until it does")
-		for answers := false; !answers; answers = w.Answers(ctx, Patience) {
+		for answers := false; !answers; answers = w.Answers(ctx, SilenceTimeout) {
 			if sleep(ctx, checkEvery) != nil {
 				return
 			}

@@ -23,7 +23,7 @@ func (s losesLargePackets) Put(ctx context.Context, name string, data []byte) er
 func TestSmallWritesThatSucceedDoNotHideLargeOnesThatHang(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := Watch(losesLargePackets{NewMemory()})
-		ctx, cancel := context.WithTimeout(t.Context(), 2*checkEvery+Patience)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*checkEvery+SilenceTimeout)
 		var writers sync.WaitGroup
 		defer writers.Wait()
 		defer cancel()
@@ -33,7 +33,7 @@ func TestSmallWritesThatSucceedDoNotHideLargeOnesThatHang(t *testing.T) {
 				_ = w.Put(ctx, "small", []byte("x"))
 			}
 		})
-		if w.AwaitSilence(ctx, Patience) != nil {
+		if w.AwaitSilence(ctx, SilenceTimeout) != nil {
 			t.Error("it did not notice")
 		}
 	})
@@ -59,7 +59,7 @@ func TestAStoreThatAnswersLateGetsOneProbeOfEachKind(t *testing.T) {
 		calls.Store(0)
 		const rounds = 10
 		for range rounds {
-			if !w.Answers(t.Context(), Patience) {
+			if !w.Answers(t.Context(), SilenceTimeout) {
 				t.Fatal("it is said not to answer")
 			}
 		}
@@ -89,7 +89,7 @@ func TestALostProbeIsFollowedByAnotherThoughTheStoreHasAQueue(t *testing.T) {
 		}
 
 		lose.Store(true)
-		if !w.Answers(t.Context(), Patience) {
+		if !w.Answers(t.Context(), SilenceTimeout) {
 			t.Error("it is said not to answer")
 		}
 	})
@@ -137,7 +137,7 @@ func TestAStoreThatAnswersLateIsNotSilentUntilItStops(t *testing.T) {
 		}
 		stopped.Store(true)
 		// The call that is under way is still answered.
-		if !silentWithin(late + Patience + 2*checkEvery) {
+		if !silentWithin(late + SilenceTimeout + 2*checkEvery) {
 			t.Error("it did not notice that the answers have stopped")
 		}
 	})
@@ -161,7 +161,7 @@ func TestAStoreThatHasJustTurnedLateIsNotTakenForSilent(t *testing.T) {
 			t.Fatal(err)
 		}
 		delay.Store(int64(7 * time.Second))
-		if !w.Answers(t.Context(), Patience) {
+		if !w.Answers(t.Context(), SilenceTimeout) {
 			t.Error("after an answer in 2.5 s, it gave up on one that takes 7 s")
 		}
 	})

@@ -16,33 +16,33 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
-// putTime is how long a note takes to store.
+// putTime is how long an offset record takes to store.
 const putTime = 80 * time.Millisecond
 
-// A noteCounter is a store for notes, which takes putTime for each.
-type noteCounter struct {
+// A recordCounter is a store for offset records, which takes putTime for each.
+type recordCounter struct {
 	*objstore.Faulty
 	puts atomic.Int64
 }
 
-// countNotes gives the next brokers such a store.
-func (w *world) countNotes() *noteCounter {
-	store := &noteCounter{Faulty: objstore.NewFaulty(w.store, 1)}
+// countRecords gives the next brokers such a store.
+func (w *world) countRecords() *recordCounter {
+	store := &recordCounter{Faulty: objstore.NewFaulty(w.store, 1)}
 	store.SetFaults(objstore.Faults{MinDelay: putTime, MaxDelay: putTime})
 	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-		if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, groupstore.NoteFolder) {
+		if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, groupstore.OffsetRecordFolder) {
 			store.puts.Add(1)
 		}
 		return do()
 	})
-	w.noteStore = store
+	w.recordStore = store
 	return store
 }
 
-func TestABatchOfCommitsTakesOneTransactionAndOneNote(t *testing.T) {
+func TestABatchOfCommitsTakesOneTransactionAndOneOffsetRecord(t *testing.T) {
 	simulate(t, func(w *world) {
 		stall, _ := w.record()
-		store := w.countNotes()
+		store := w.countRecords()
 		b := w.start(sighted)
 		member, conn := w.readTo100(b)
 		stall()
@@ -85,10 +85,10 @@ func TestNoCommitOfABatchOvertakesOneThatIsRefusedForItsConnection(t *testing.T)
 	})
 }
 
-func TestAnIdleCoordinatorWritesACommitAndItsNoteAtOnce(t *testing.T) {
+func TestAnIdleCoordinatorWritesACommitAndItsOffsetRecordAtOnce(t *testing.T) {
 	simulate(t, func(w *world) {
 		stall, _ := w.record()
-		w.countNotes()
+		w.countRecords()
 		b := w.start(sighted)
 		member, conn := w.readTo100(b)
 		stall()
@@ -136,7 +136,7 @@ func TestABusyCoordinatorStoresTenNotesASecond(t *testing.T) {
 	const groups, rounds, seconds = 20_000 / route.MaxCoordinators, 2, 10
 	simulate(t, func(w *world) {
 		stall, _ := w.record()
-		store := w.countNotes()
+		store := w.countRecords()
 		b := w.start(sighted)
 		await := w.commitEveryFiveSeconds(b, groups, rounds, stall)
 		txns, puts := value(b.metrics.txns), store.puts.Load()

@@ -196,7 +196,7 @@ func (c *census) recount(ctx context.Context, cat catalog.Reader) error {
 
 // keepCensus counts whenever that is due, until ctx ends.
 func (c *Coordinator) keepCensus(ctx context.Context) {
-	var patience catalog.Patience
+	var streak catalog.FailureStreak
 	hasCounted := false
 	for {
 		select {
@@ -207,7 +207,7 @@ func (c *Coordinator) keepCensus(ctx context.Context) {
 		began := time.Now()
 		err := c.census.recount(ctx, c.cfg.Catalog)
 		hasCounted = hasCounted || err == nil
-		givesUp := patience.Exhausted(err)
+		givesUp := streak.Persists(err)
 		if givesUp && ctx.Err() == nil {
 			c.cfg.Logger.Warn("cannot count the groups; their limits go by an older count", "error", err)
 		}

@@ -52,7 +52,7 @@ type Outcome struct {
 }
 
 // BeginCommits stores the commits that one connection has queued, in their order.
-// Those of one group share one write to the catalog, and one note.
+// Those of one group share one write to the catalog, and one offset record.
 //
 // A commit that MustGoAlone is decided again after a failure, but only if it is the only one.
 func (c *Coordinator) BeginCommits(batch ...Commit) []Outcome {
@@ -254,7 +254,7 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 			errs[i] = kerr.UnknownTopicOrPartition
 			continue
 		}
-		errs[i] = g.Roster.CheckNamesake(commit.MemberID, g.topics, g.topics.ByID(p.Topic))
+		errs[i] = g.Roster.CheckRecreated(commit.MemberID, g.topics, g.topics.ByID(p.Topic))
 		if errs[i] == nil && leftOver[o.Partition] {
 			errs[i] = kerr.UnknownTopicOrPartition
 		}

@@ -14,18 +14,18 @@ import (
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
-// A fakeTranscript has the catalog up to a revision, but for one key.
-type fakeTranscript struct {
+// A fakeCatalogLog has the catalog up to a revision, but for one key.
+type fakeCatalogLog struct {
 	through atomic.Int64
 	owed    atomic.Pointer[string]
 }
 
-func (f *fakeTranscript) Holds(revision catalog.Revision, keys func(string) bool) bool {
+func (f *fakeCatalogLog) Holds(revision catalog.Revision, keys func(string) bool) bool {
 	owed := f.owed.Load()
 	return int64(revision) <= f.through.Load() && (owed == nil || !keys(*owed))
 }
 
-func (f *fakeTranscript) AwaitKeys(ctx context.Context, revision catalog.Revision, keys func(string) bool) error {
+func (f *fakeCatalogLog) AwaitKeys(ctx context.Context, revision catalog.Revision, keys func(string) bool) error {
 	for !f.Holds(revision, keys) {
 		if err := backoff.Sleep(ctx, 100*time.Millisecond); err != nil {
 			return err
@@ -34,19 +34,19 @@ func (f *fakeTranscript) AwaitKeys(ctx context.Context, revision catalog.Revisio
 	return nil
 }
 
-// record gives the next brokers a transcript, which keeps up until it is told to stall.
+// record gives the next brokers a catalog log, which keeps up until it is told to stall.
 func (w *world) record() (stall, resume func()) {
-	transcript := new(fakeTranscript)
-	w.transcript = transcript
+	catalogLog := new(fakeCatalogLog)
+	w.catalogLog = catalogLog
 	stall = func() {
-		transcript.through.Store(int64(must(w.catalog.Read(w.Context(), catalog.Latest, catalog.Key("any"))).Revision))
+		catalogLog.through.Store(int64(must(w.catalog.Read(w.Context(), catalog.Latest, catalog.Key("any"))).Revision))
 	}
-	resume = func() { transcript.through.Store(math.MaxInt64) }
+	resume = func() { catalogLog.through.Store(math.MaxInt64) }
 	resume()
 	return stall, resume
 }
 
-func TestOnlyAMembersStepForwardIsConfirmedWithoutTheTranscript(t *testing.T) {
+func TestOnlyAMembersStepForwardIsConfirmedWithoutTheCatalogLog(t *testing.T) {
 	simulate(t, func(w *world) {
 		stall, resume := w.record()
 		b := w.start(sighted)
@@ -114,7 +114,7 @@ func TestAResetForwardWaitsForTheBucketButAConsumerOutsideTheGroupDoesNot(t *tes
 func TestNoRewindIsConfirmedWhileTheBucketLacksAValueOfItsGroup(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.record()
-		owed := &w.transcript.(*fakeTranscript).owed
+		owed := &w.catalogLog.(*fakeCatalogLog).owed
 		b := w.start(sighted)
 		member := w.form(b, "g", 1)[0]
 		w.commit(b, member, 100)

@@ -36,7 +36,7 @@ func TestAGroupIsNamedOnlyWhileItWaitsForItsCommitsAndIsBehind(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(w *world) {
 				stall, _ := w.record()
-				w.countNotes()
+				w.countRecords()
 				w.events = c.events
 				b := w.start(sighted)
 				member, conn := w.readTo100(b)

@@ -151,7 +151,7 @@ func TestAnIncrementalMemberThatIsOlderThanItsTopicCommitsAllThatItHasRead(t *te
 	}
 }
 
-func TestACooperativeMemberCommitsNoOldOffsetForANamesake(t *testing.T) {
+func TestACooperativeMemberCommitsNoOldOffsetForARecreatedTopic(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
 		member := w.shareOut(b, []int32{0})[0]
@@ -188,7 +188,7 @@ func TestACooperativeMemberCommitsNoOldOffsetForANamesake(t *testing.T) {
 }
 
 // librdkafka says what it holds only when that changes, and it never took a topic that it could not look up.
-func TestAMemberThatNeverTookADeletedTopicGetsItsNamesake(t *testing.T) {
+func TestAMemberThatNeverTookADeletedTopicGetsTheRecreatedOne(t *testing.T) {
 	for _, took := range []bool{false, true} {
 		simulate(t, func(w *world) {
 			b := w.start(sighted)
@@ -276,7 +276,7 @@ func TestARepeatedCommitForALostPartitionIsConfirmedAndUndoesNothing(t *testing.
 	})
 }
 
-func TestAnIncrementalMemberThatHasLetGoCommitsNoOldOffsetForANamesake(t *testing.T) {
+func TestAnIncrementalMemberThatHasLetGoCommitsNoOldOffsetForARecreatedTopic(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
 		conn, member := b.connect(), membership.Caller{MemberID: "a"}
@@ -305,7 +305,7 @@ func TestAnIncrementalMemberThatHasLetGoCommitsNoOldOffsetForANamesake(t *testin
 }
 
 // Its application has yet to read the new topic. One that had read it as far would send the same.
-func TestAnApplicationCommitsNoOldOffsetForANamesakeThatIsAsLong(t *testing.T) {
+func TestAnApplicationCommitsNoOldOffsetForARecreatedTopicThatIsAsLong(t *testing.T) {
 	var verdict error
 	simulate(t, func(w *world) {
 		b := w.start(sighted)

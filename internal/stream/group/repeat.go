@@ -5,7 +5,7 @@ package group
 //
 // To store that again would undo the new owner's commits, and to refuse it would fail each of the application's from then on.
 // But it was stored once, so like a producer's retry it is confirmed and has no second effect.
-// See journal/bug-a-standby-fails-every-commit.md.
+// See journal/repeated-commits.md.
 
 import (
 	"context"

@@ -6,7 +6,7 @@ package group
 // They drop the rest at the first failure, and may still report success. So such a run must be quick,
 // and must not be cut short by a planned change of coordinator.
 //
-// Each seek waits for the bucket, but only for its note, which takes a third of the time of an image.
+// Each seek waits for the bucket, but only for its offset record, which takes a third of the time of a log object.
 
 import (
 	"errors"
@@ -93,7 +93,7 @@ func (g *group) expireSeeks(now time.Time) {
 		g.endSeeks()
 	default:
 		// The client's time begins only when the last seek has been answered.
-		run.confirmed = g.c.hasCopies(g.name, copies{milestone: g.durability.milestone, notes: g.durability.noting.unstored})
+		run.confirmed = g.c.hasCopies(g.name, copies{milestone: g.durability.milestone, records: g.durability.recording.unstored})
 		run.due = now.Add(SeekGap)
 	}
 }

@@ -25,31 +25,31 @@ func (w *world) seek(b *broker, conn Connection, who membership.Caller, partitio
 	return err
 }
 
-// An image is what the transcript has of the groups.
-type image struct {
+// A logObject is what the catalog log has of the groups.
+type logObject struct {
 	*catalog.Memory
 	heads []catalog.Item // with their first revisions
 }
 
-// copyOfGroups returns what the transcript would have if it had just caught up.
-func (w *world) copyOfGroups() image {
+// copyOfGroups returns what the catalog log would have if it had just caught up.
+func (w *world) copyOfGroups() logObject {
 	view := must(w.catalog.Read(w.Context(), catalog.Latest, groupstore.Keys, groupstore.HeadKeys))
-	copied := image{catalog.NewMemory(), view.Ranges[1]}
+	copied := logObject{catalog.NewMemory(), view.Ranges[1]}
 	for _, item := range view.Ranges[0] {
 		must(copied.Commit(w.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
 	}
 	return copied
 }
 
-// expectRestored checks the offsets that a restore from a copy, and from the notes that are stored by now, gives the partitions of "t".
-func (w *world) expectRestored(copied image, want string) {
+// expectRestored checks the offsets that a restore from a copy, and from the offset records that are stored by now, gives the partitions of "t".
+func (w *world) expectRestored(copied logObject, want string) {
 	w.Helper()
 	era, _ := w.brokers[0].cfg.Cluster.CurrentEra()
-	noted, _, err := groupstore.ReadNotes(w.Context(), w.store, era, copied.heads)
+	recorded, _, err := groupstore.ReadOffsetRecords(w.Context(), w.store, era, copied.heads)
 	w.expectOutcome(err, nil)
 	restored, topics := catalog.NewMemory(), w.topics.Current()
 	endless := func(groupstore.Partition) (int64, bool) { return math.MaxInt64, true }
-	must(groupstore.Carry(w.Context(), copied, restored, topics, "g", noted.Groups["g"], 0, endless))
+	must(groupstore.Carry(w.Context(), copied, restored, topics, "g", recorded.Groups["g"], 0, endless))
 	offsets := must(groupstore.Read(w.Context(), restored, "g")).Offsets
 
 	var got []string
@@ -77,10 +77,10 @@ func (w *world) readTo100(b *broker) (membership.Caller, Connection) {
 	return member, conn
 }
 
-func TestTheRewindsOfARunNeedOnlyTheirNotesAndARestoreHasThemAll(t *testing.T) {
+func TestTheRewindsOfARunNeedOnlyTheirOffsetRecordsAndARestoreHasThemAll(t *testing.T) {
 	simulate(t, func(w *world) {
 		stall, _ := w.record()
-		w.noteStore = w.store
+		w.recordStore = w.store
 		b := w.start(sighted)
 		member, conn := w.readTo100(b)
 		stall()

@@ -36,7 +36,7 @@ const (
 type urgency int
 
 const (
-	// routine is for heartbeats, and for commits that will wait far longer for their note.
+	// routine is for heartbeats, and for commits that will wait far longer for their offset record.
 	routine urgency = iota - 1
 	// prompt is for all else, and waits for minTxnGap.
 	prompt

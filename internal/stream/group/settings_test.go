@@ -20,14 +20,14 @@ func (w *world) setDurability(b *broker, own, clusterDefault groupstore.Durabili
 	}))
 }
 
-// A quickGroup has CatalogDurability, and offset 100 in the first three partitions. Its transcript has stalled since.
+// A quickGroup has CatalogDurability, and offset 100 in the first three partitions. Its catalog log has stalled since.
 type quickGroup struct {
 	*world
 	*broker
-	member membership.Caller
-	conn   Connection
-	notes  *noteCounter
-	bucket image
+	member  membership.Caller
+	conn    Connection
+	records *recordCounter
+	bucket  logObject
 
 	stall, resume func()
 }
@@ -35,7 +35,7 @@ type quickGroup struct {
 func (w *world) quickGroup() *quickGroup {
 	q := &quickGroup{world: w}
 	q.stall, q.resume = w.record()
-	q.notes = w.countNotes()
+	q.records = w.countRecords()
 	q.broker = w.start(sighted)
 	w.setDurability(q.broker, groupstore.CatalogDurability, "")
 	q.member, q.conn = w.form(q.broker, "g", 1)[0], q.connect()
@@ -47,7 +47,7 @@ func (w *world) quickGroup() *quickGroup {
 	return q
 }
 
-func (q *quickGroup) loseStore() { q.notes.SetFaults(objstore.Faults{FailBefore: 1}) }
+func (q *quickGroup) loseStore() { q.records.SetFaults(objstore.Faults{FailBefore: 1}) }
 
 // step commits in the first partition, as a consumer does that waits for each commit.
 func (q *quickGroup) step(at int64) error {
@@ -63,20 +63,20 @@ func TestAQuickGroupsStepsWaitOnlyForTheCatalogThoughItsCoordinatorIsBusy(t *tes
 			await := w.commitEveryFiveSeconds(q.broker, 500, 1, q.stall)
 			defer await()
 			q.link.SetFaults(catalog.Faults{Latency: latency})
-			bucket, puts := w.copyOfGroups(), q.notes.puts.Load()
+			bucket, puts := w.copyOfGroups(), q.records.puts.Load()
 
 			var steps int64
 			for began := time.Now(); time.Since(began) < 2*time.Second; { // in virtual time
 				steps++
 				w.expectOutcome(q.step(100+steps), nil)
 			}
-			puts = q.notes.puts.Load() - puts
+			puts = q.records.puts.Load() - puts
 			w.Logf("with a catalog of %v: %d commits and %d PUTs in 2 s", latency, steps, puts)
 			if steps < 2*want || puts > 22 {
 				w.Error("too few commits, or too many PUTs")
 			}
 
-			// The last is noted just afterwards.
+			// The last is recorded just afterwards.
 			w.expectOutcome(q.step(1_000_000), nil)
 			time.Sleep(100*time.Millisecond + putTime + 10*time.Millisecond)
 			w.expectRestored(bucket, "1000000 100 100 start")
@@ -84,7 +84,7 @@ func TestAQuickGroupsStepsWaitOnlyForTheCatalogThoughItsCoordinatorIsBusy(t *tes
 	}
 }
 
-func TestAQuickGroupConfirmsNothingWhileItsOldestUnstoredNoteIsASecondOld(t *testing.T) {
+func TestAQuickGroupConfirmsNothingWhileItsOldestUnstoredOffsetRecordIsASecondOld(t *testing.T) {
 	simulate(t, func(w *world) {
 		q := w.quickGroup()
 		q.loseStore()
@@ -92,16 +92,16 @@ func TestAQuickGroupConfirmsNothingWhileItsOldestUnstoredNoteIsASecondOld(t *tes
 		var lastConfirmed time.Duration
 		for at++; q.step(at) == nil; at++ {
 			lastConfirmed = time.Since(began)
-			if lastConfirmed > 2*maxNoteLag {
+			if lastConfirmed > 2*maxRecordLag {
 				break
 			}
 		}
-		if lastConfirmed < maxNoteLag-10*time.Millisecond || lastConfirmed > maxNoteLag+10*time.Millisecond {
+		if lastConfirmed < maxRecordLag-10*time.Millisecond || lastConfirmed > maxRecordLag+10*time.Millisecond {
 			w.Fatalf("steps were confirmed for %v", lastConfirmed)
 		}
 
-		// Newer notes do not make up for the lost ones, which may have had other partitions.
-		q.notes.SetFaults(objstore.Faults{})
+		// Newer offset records do not make up for the lost ones, which may have had other partitions.
+		q.records.SetFaults(objstore.Faults{})
 		for range 2 * maxUnstored {
 			at++
 			w.expectOutcome(q.step(at), ErrNotDurable)
@@ -165,7 +165,7 @@ func TestACommitGoesByTheSettingsThatWereStoredBeforeIt(t *testing.T) {
 			began := time.Now()
 			w.expectOutcome(q.step(at), nil)
 			if waited := time.Since(began) >= putTime; waited != want {
-				w.Errorf("with %s, a step waits for its note: %v", what, waited)
+				w.Errorf("with %s, a step waits for its offset record: %v", what, waited)
 			}
 			time.Sleep(time.Second)
 		}

@@ -37,8 +37,8 @@ type world struct {
 	events  int64        // in each partition
 	limits  *limit.Guard // of the next broker
 
-	transcript Transcript     // likewise
-	noteStore  objstore.Store // likewise
+	catalogLog  CatalogLog     // likewise
+	recordStore objstore.Store // likewise
 }
 
 type broker struct {
@@ -107,8 +107,8 @@ func (w *world) start(sight sight) *broker {
 	router := route.New(routing)
 	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router, new(atomic.Pointer[time.Time])}, Limits: w.limits, Retention: time.Hour, Now: w.clock, Logger: log}
 	cfg.Reader = w
-	cfg.Transcript = w.transcript
-	cfg.Store = w.noteStore
+	cfg.CatalogLog = w.catalogLog
+	cfg.Store = w.recordStore
 
 	var running sync.WaitGroup
 	if sight != blind {

@@ -144,23 +144,23 @@ func (s *Service) moveAsUser(ctx context.Context, o order) error {
 	if err != nil {
 		return err
 	}
-	warrant, err := session.Warrant()
+	permissions, err := session.CheckedPermissions()
 	if err != nil {
 		return err
 	}
 	// The broker that planned may have heard of a grant, or not of a revocation, sooner than this one.
-	if _, err := warrant.Confirm(ctx); err != nil {
+	if _, err := permissions.Confirm(ctx); err != nil {
 		return err
 	}
-	if err := warrant.Renew(); err != nil {
+	if err := permissions.Renew(); err != nil {
 		return err
 	}
-	allowed := warrant.Rights().Allows(access.Read, access.Group(o.Move.Group))
+	allowed := permissions.Rights().Allows(access.Read, access.Group(o.Move.Group))
 	for name := range o.Move.Offsets {
-		allowed = allowed && warrant.Rights().Allows(access.Read, access.Topic(name))
+		allowed = allowed && permissions.Rights().Allows(access.Read, access.Topic(name))
 	}
 	if !allowed {
 		return ErrDenied
 	}
-	return s.cfg.Groups.Move(limit.For(warrant.Guard(ctx), limit.Client{User: session.User()}), *o.Move)
+	return s.cfg.Groups.Move(limit.For(permissions.Guard(ctx), limit.Client{User: session.User()}), *o.Move)
 }

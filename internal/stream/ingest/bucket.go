@@ -21,9 +21,9 @@ type Bucket struct {
 func (b Bucket) newName() string { return b.Cluster.NewSegmentName(false) }
 
 // put stores a segment, and returns which of its copies has it.
-func (b Bucket) put(ctx context.Context, name string, data []byte, checksum uint32, twinned bool) (uint8, error) {
+func (b Bucket) put(ctx context.Context, name string, data []byte, checksum uint32, eager bool) (uint8, error) {
 	ctx = objstore.Foreground(ctx)
-	if twinned {
+	if eager {
 		ctx = objstore.Urgent(ctx)
 	}
 	return claims.PutSegment(ctx, b.Cluster, b.Store, name, data, checksum)

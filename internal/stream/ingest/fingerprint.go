@@ -42,14 +42,15 @@ func (w *Writer) loadSecret(ctx context.Context, u *upload) error {
 	if err != nil {
 		return err
 	}
-	secret, err := lane.OpenSecret(ctx, w.cfg.Catalog, w.cfg.Cluster, nil, nowMs)
+	secret, stored, err := lane.OpenSecret(ctx, w.cfg.Catalog, w.cfg.Cluster, nil, nowMs)
 	if err != nil {
 		return fmt.Errorf("%w: cannot read the secret of fingerprints: %v", ErrRefused, err)
 	}
-	// A restore that adopts claims needs the secret of their fingerprints.
-	if w.cfg.AwaitTranscript != nil {
-		if err := w.cfg.AwaitTranscript(ctx); err != nil {
-			return fmt.Errorf("%w: the transcript lacks the secret of fingerprints: %v", ErrRefused, err)
+	// A restore that adopts claims needs the secret of their fingerprints. Only the secret's own revision is awaited,
+	// which the log has long had when a spare takes a seat. A later one would hold up its first events for a log object.
+	if w.cfg.AwaitCatalogLog != nil {
+		if err := w.cfg.AwaitCatalogLog(ctx, stored); err != nil {
+			return fmt.Errorf("%w: the catalog log lacks the secret of fingerprints: %v", ErrRefused, err)
 		}
 	}
 	w.secretChecked.Store(new(time.Now()))
@@ -71,7 +72,7 @@ func (w *Writer) now(ctx context.Context) (ms int64, _ error) {
 }
 
 // recheckSecret reads the secret again if the Writer's copy is older than maxAge. So a damaged one is
-// mended while brokers still have it, and if one broker has replaced it, the others follow.
+// repaired while brokers still have it, and if one broker has replaced it, the others follow.
 func (w *Writer) recheckSecret(ctx context.Context, maxAge time.Duration) {
 	known, checked := w.secret.Load(), w.secretChecked.Load()
 	if known == nil || time.Since(*checked) < maxAge {
@@ -82,7 +83,7 @@ func (w *Writer) recheckSecret(ctx context.Context, maxAge time.Duration) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, secretCheckTimeout)
 	defer cancel()
-	secret, err := lane.OpenSecret(ctx, w.cfg.Catalog, w.cfg.Cluster, known, known.MadeMs)
+	secret, _, err := lane.OpenSecret(ctx, w.cfg.Catalog, w.cfg.Cluster, known, known.MadeMs)
 	if err == nil { // or else the copy serves until the next check
 		w.secret.Store(secret)
 	}

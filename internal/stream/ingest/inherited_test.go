@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -153,6 +154,29 @@ func TestBrokersThatStartTogetherAgreeOnTheSecret(t *testing.T) {
 	})
 }
 
+func TestAFirstFlushAwaitsTheCatalogLogForTheSecretAndNothingLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		awaited := make(chan catalog.Revision, 2)
+		recording := func(s *settings) {
+			withoutEvents(s)
+			s.AwaitCatalogLog = func(_ context.Context, revision catalog.Revision) error {
+				awaited <- revision
+				return nil
+			}
+		}
+		first := r.start(1, recording)
+		votes := first.create("votes", 2)
+		expect(t, first.produce(from("ann", event(votes, 0, 1, 0))), 0, nil)
+		expect(t, r.start(2, recording).produce(from("ann", event(votes, 1, 1, 0))), 0, nil)
+
+		stored := must(catalog.Get(t.Context(), r.catalog, lane.SecretKey)).Revision
+		if maker, spare := <-awaited, <-awaited; maker != stored || spare != stored {
+			t.Errorf("the secret's maker awaited revision %d, and a later broker %d; want the secret's own, %d", maker, spare, stored)
+		}
+	})
+}
+
 func (r *rig) damageSecret() {
 	must(r.catalog.Commit(r.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(lane.SecretKey, []byte("damaged"))}}))
 }
@@ -177,7 +201,7 @@ func (r *rig) damageSecretUnder() (*broker, *topic.Topic) {
 	return b, orders
 }
 
-func TestARunningBrokerMendsADamagedSecret(t *testing.T) {
+func TestARunningBrokerRepairsADamagedSecret(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		first, orders := r.damageSecretUnder()

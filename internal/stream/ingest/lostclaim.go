@@ -25,6 +25,7 @@ func (w *Writer) recoverClaim(running context.Context, o *offer) {
 		return // the entry may have been trimmed
 	}
 	entry, err := lane.DecodeBandItem(item)
+	// A catalog that was rolled back may have another entry at that position.
 	if err != nil || entry.Segment != o.upload.name || entry.Term != o.result.Term {
 		return
 	}

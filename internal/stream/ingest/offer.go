@@ -89,9 +89,12 @@ func (s *sequencers) enqueue(uploads []*upload) {
 		for _, o := range u.offers {
 			b := s.band(o.band)
 			if len(b.offers) == 0 && time.Since(b.heard) > welcomeLife {
+				// An offer says how far its band was committed, and a sequencer searches from there if it is sent again.
+				// What a quiet writer knows of that may have been trimmed, so it asks for a fresh Welcome first.
 				b.link = nil
 			}
 			b.offers = append(b.offers, o)
+			b.offered = time.Now()
 			s.seek(b)
 		}
 	}
@@ -138,6 +141,8 @@ func (s *sequencers) sendAll(b *band) {
 		if o.request == nil {
 			break
 		}
+		// A copy, since the sequencer may share the first. It keeps the first sending's
+		// After: the offer may have been committed anywhere since then.
 		again := *o.request
 		again.Term = b.term
 		again.Resent = true
@@ -166,7 +171,7 @@ func (s *sequencers) sendReport(o *offer) {
 // seal returns the claims for u's trailer. It does not wait long for them: a claim that
 // comes later is stored by its sequencer, and meanwhile the other bands need not wait.
 func (s *sequencers) seal(ctx context.Context, u *upload) (claims [][]byte) {
-	ctx, cancel := context.WithTimeout(ctx, u.patience)
+	ctx, cancel := context.WithTimeout(ctx, u.timeout)
 	defer cancel()
 	for ctx.Err() == nil && s.expectsClaims(u) {
 		select {
@@ -181,8 +186,10 @@ func (s *sequencers) seal(ctx context.Context, u *upload) (claims [][]byte) {
 		if o.settled() {
 			continue
 		}
+		// The trailer is fixed from here on. The sequencer must store any claim that it does not carry.
 		o.report.Sealed = true
 		if c := o.storable(); c != nil {
+			// No report is needed yet: this reaches the sequencer together with the news that the segment is stored.
 			o.report.Carries = c.Term
 			claims = append(claims, c.Encoded)
 		} else {
@@ -204,6 +211,7 @@ func (s *sequencers) stored(u *upload, which uint8) {
 	defer s.unlock()
 	for _, o := range u.offers {
 		if !o.settled() {
+			// An upload can take seconds, in which a user may have lost the right to write.
 			s.judgeRights(o)
 			o.report.Stored = true
 			o.report.Copy = which
@@ -250,6 +258,8 @@ func (s *sequencers) abandon(reason error, offers ...*offer) {
 		if o.settled() {
 			continue
 		}
+		// The offer may still be committed, if its claim is stored already. That is why
+		// a sent offer fails as ErrUnknown.
 		o.report.Abandoned = true
 		s.sendReport(o)
 		o.err = failure(reason, o.request != nil)
@@ -293,6 +303,7 @@ func (s *sequencers) takeClaim(c *sequence.Claim) {
 	if o == nil || o.claimOf(c.Term) != nil || len(c.Outcomes) != o.batches {
 		return
 	}
+	// Claims may come from two sequencers, in either order. All are kept, since the Result may name any of their terms.
 	at := 0
 	for at < len(o.claims) && o.claims[at].Term < c.Term {
 		at++
@@ -324,8 +335,10 @@ func (s *sequencers) takeResult(r *sequence.Result) {
 	case errors.Is(r.Err, topic.ErrNotFound):
 		o.err = r.Err
 	case r.Err != nil:
+		// Unclaimed speaks only of this sending. An earlier one may have had a claim, which a restore could adopt.
 		o.err = failure(r.Err, o.resent || !r.Unclaimed)
 	case claim == nil:
+		// The offer is committed, but the Claim with its offsets was lost on the way.
 		o.err = errNoClaim
 		o.result = r // for recoverClaim
 	default:

@@ -9,8 +9,8 @@ package ingest
 import "time"
 
 const (
-	// patientTrips is how many round trips and uploads a search for a sequencer may take.
-	patientTrips = 3
+	// timeoutTrips is how many round trips and uploads a search for a sequencer may take.
+	timeoutTrips = 3
 	// loadingTime is what a sequencer may take besides, to load the band or to pass a slow writer.
 	loadingTime = 3 * time.Second
 )
@@ -60,10 +60,10 @@ func (s *sequencers) isOverdue(b *band) bool {
 	if !b.hasStored() {
 		return false
 	}
-	patience := patientTrips * (s.cfg.Sequencers.Patience() + b.wait.upload)
+	timeout := timeoutTrips * (s.cfg.Sequencers.RoundTripTimeout() + b.wait.upload)
 	if b.link != nil {
 		// A sequencer that works knows more, and says Stalled before this.
-		patience = 2*patience + loadingTime
+		timeout = 2*timeout + loadingTime
 	}
-	return b.wait.stalled || b.wait.length >= patience
+	return b.wait.stalled || b.wait.length >= timeout
 }

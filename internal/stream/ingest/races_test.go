@@ -100,7 +100,7 @@ func TestACommitThatLandsLateChangesNothing(t *testing.T) {
 }
 
 // The entry leaves the catalog before its commit is confirmed.
-func TestADoubtThatCannotBeSettledIsATimeout(t *testing.T) {
+func TestAnOutcomeThatStaysInDoubtIsATimeout(t *testing.T) {
 	for name, want := range map[string]ingest.Batch{"the store has the entry": {}, "it is lost": {Offset: -1, Err: ingest.ErrUnknown}} {
 		t.Run(name, func(t *testing.T) {
 			twoBrokers(t, func(t *testing.T, r *rig, a, b *broker, orders *topic.Topic) {

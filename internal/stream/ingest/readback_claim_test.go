@@ -23,9 +23,9 @@ func TestNoRestoreAdoptsASegmentThatChangedInMemory(t *testing.T) {
 		*armed = true
 		expect(t, b.produce(event(orders, 0, 7, 1)), -1, ingest.ErrUnknown)
 
-		// The newest image is from before that batch.
-		image := claims.Anchor{Era: cluster.Era(newest.Era), Heads: map[lane.Band]claims.Head{id.Band(): claims.HeadOf(newest)}}
-		if sequel := must(claims.Follow(t.Context(), r.store, image)).Bands[id.Band()]; sequel != nil && len(sequel.Entries) > 0 {
+		// The newest log object is from before that batch.
+		logObject := claims.Anchor{Era: cluster.Era(newest.Era), Heads: map[lane.Band]claims.Head{id.Band(): claims.HeadOf(newest)}}
+		if sequel := must(claims.Follow(t.Context(), r.store, logObject)).Bands[id.Band()]; sequel != nil && len(sequel.Entries) > 0 {
 			t.Errorf("the bucket has a sound claim on %s, which is damaged", sequel.Entries[0].Object())
 		}
 	})

@@ -44,8 +44,9 @@ type sequencers struct {
 
 // A band is what a Writer knows of one.
 type band struct {
-	id     lane.Band
-	offers []*offer // that are unsettled, in the order of their flushes
+	id      lane.Band
+	offers  []*offer  // that are unsettled, in the order of their flushes
+	offered time.Time // when the last was made
 
 	link  *link // of the Welcome in force, or nil
 	term  lane.Position
@@ -176,11 +177,14 @@ func (s *sequencers) seek(b *band) {
 	if b.next == sequence.Nobody {
 		b.next = s.cfg.Hint(b.id)
 	}
+	// A broker that answers no ping would not answer a Join either. So this broker's
+	// own sequencer is asked to replace it.
 	if asked := s.linkTo(b.next); asked.Silent() {
 		s.join(b, s.cfg.Broker, asked.broker)
 		return
 	}
 	s.join(b, b.next, b.replace)
+	// The other broker may answer pings and still commit nothing, so the writer also insists at its own.
 	if b.next != s.cfg.Broker && s.isOverdue(b) {
 		s.join(b, s.cfg.Broker, sequence.Nobody)
 	}
@@ -222,6 +226,7 @@ func (l *link) Receive(reply sequence.Reply) {
 	}
 	s.mu.Lock()
 	defer s.unlock()
+	// The link has been dropped, and its bands have turned elsewhere.
 	if s.links[l.broker] != l {
 		return
 	}
@@ -265,6 +270,8 @@ func (s *sequencers) takeWelcome(from *link, w *sequence.Welcome) {
 	b.next = from.broker
 	b.replace = sequence.Nobody
 	b.hops = 0
+	// The new sequencer knows none of this writer's open offers. Sending all again is
+	// safe, since it looks for each among the committed entries first.
 	s.sendAll(b)
 }
 
@@ -276,6 +283,13 @@ func (s *sequencers) takeRedirect(from *link, r *sequence.Redirect) {
 	// With a link, this answers a request to replace that one. It is news if a third broker has done so.
 	if b.link == nil || r.To != b.link.broker {
 		s.turnTo(b, r.To, r.Replace)
+		// A broker opens a band only when a writer joins it. So if the last offers came just before a handover,
+		// nobody would make the band's closing checkpoint, and its entries and trailers would stay.
+		handedOver := r.Replace == from.broker && r.To != from.broker
+		if handedOver && len(b.offers) == 0 && time.Since(b.offered) < sequence.QuietAfter && b.hops < maxHops {
+			b.hops++
+			s.join(b, r.To, r.Replace)
+		}
 		return
 	}
 	b.next = r.To

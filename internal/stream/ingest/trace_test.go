@@ -119,7 +119,7 @@ func (s *startsLater) ListOffsets(ctx context.Context, seeks []read.Seek) {
 }
 
 // Stored events do not say whose they are, so an offset would be a guess.
-func TestASearchGivesNoOffsetIfATwinCouldBeTheOriginal(t *testing.T) {
+func TestASearchGivesNoOffsetIfADuplicateCouldBeTheOriginal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		first := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries = 4 })
@@ -167,7 +167,7 @@ func TestASearchFindsABatchFarFromItsTimestampButGuessesNothingBeyondItsReach(t 
 	synctest.Test(t, func(t *testing.T) {
 		expect(t, searchAmongBallast(t, 70), 70, nil)
 	})
-	// The search ends between the twin and the original.
+	// The search ends between the duplicate and the original.
 	synctest.Test(t, func(t *testing.T) {
 		expect(t, searchAmongBallast(t, 0, 100), -1, ingest.ErrUnknown)
 	})

@@ -83,14 +83,14 @@ func writeInZones(t *testing.T, gets objstore.Hook) (conflicts float64) {
 
 func TestZonesThatTakeTurnsLoseFewCommitsAndReadASegmentOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var gets, twinned atomic.Int64
+		var gets, eager atomic.Int64
 		conflicts := writeInZones(t, func(ctx context.Context, c objstore.Call, do func() error) error {
-			// How many looks at the lease begin before an instant PUT ends them is up to the scheduler.
+			// How many lease checks begin before an instant PUT ends them is up to the scheduler.
 			if !strings.HasPrefix(c.Name, cluster.Folder+"ended/") {
 				gets.Add(1)
 			}
 			if objstore.IsUrgent(ctx) {
-				twinned.Add(1)
+				eager.Add(1)
 			}
 			time.Sleep(100 * time.Millisecond)
 			return do()
@@ -99,8 +99,8 @@ func TestZonesThatTakeTurnsLoseFewCommitsAndReadASegmentOnce(t *testing.T) {
 		if conflicts > commits/10 {
 			t.Errorf("%v of %d commits were lost", conflicts, commits)
 		}
-		if gets.Load() > othersSegments || twinned.Load() < othersSegments*9/10 {
-			t.Errorf("%d GETs for %d segments, and %d of them twinned", gets.Load(), othersSegments, twinned.Load())
+		if gets.Load() > othersSegments || eager.Load() < othersSegments*9/10 {
+			t.Errorf("%d GETs for %d segments, and %d of them hedged at once", gets.Load(), othersSegments, eager.Load())
 		}
 	})
 }

@@ -7,10 +7,10 @@ const (
 	pipelineDepth = 5
 	// A request that can be read within backToBack of the one before was waiting behind it.
 	backToBack = 50 * time.Millisecond
-	// patienceShare leaves the rest of a client's timeout for storing its request.
-	patienceShare = 0.75
-	// minPatience is for a client whose timeout tells the broker little.
-	minPatience = 7 * time.Second
+	// queueShare leaves the rest of a client's timeout for storing its request.
+	queueShare = 0.75
+	// minQueueTime is for a client whose timeout tells the broker little.
+	minQueueTime = 7 * time.Second
 )
 
 // A Pipeline estimates how long one connection's requests have been waiting, unread.
@@ -34,7 +34,7 @@ func (p *Pipeline) Deadline(began time.Time, timeout time.Duration) time.Time {
 	p.next = (p.next + 1) % pipelineDepth
 	// It was sent when a place came free, which is about when the oldest of these came to the front.
 	sent := p.began[p.next]
-	return sent.Add(max(time.Duration(patienceShare*float64(timeout)), minPatience))
+	return sent.Add(max(time.Duration(queueShare*float64(timeout)), minQueueTime))
 }
 
 // Admitted notes that the connection is read again.

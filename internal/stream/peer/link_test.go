@@ -159,7 +159,7 @@ func TestASequencerThatHangsIsSilentSoonEachTime(t *testing.T) {
 	})
 }
 
-func TestPatienceFollowsTheRoundTrips(t *testing.T) {
+func TestTimeoutFollowsTheRoundTrips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPair(t, "ours")
 		l, _ := p.dial(sequencerID)

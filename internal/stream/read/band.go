@@ -198,7 +198,7 @@ func (r *Reader) tidyFollowers(ctx context.Context, now time.Time) {
 	}
 
 	_, err := r.refresh(ctx, polled)
-	if r.pollPatience.Exhausted(err) && ctx.Err() == nil {
+	if r.pollStreak.Persists(err) && ctx.Err() == nil {
 		r.complain("cannot read the newest entries", err)
 	}
 	if err != nil && ctx.Err() == nil {

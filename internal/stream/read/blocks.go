@@ -146,7 +146,7 @@ func (l *blockLoader) get(ctx context.Context, near []wantedBlock) (awaiting []*
 	}
 	read := copies.ReadBlocks
 	if l.cache == l.cache.r.tail {
-		read = copies.ReadAny // older segments have lost their twins to the sweep
+		read = copies.ReadAny // older segments have lost their other copies to the sweep
 	}
 	for i, got := range read(ctx, l.cache.r.cfg.Store, refs...) {
 		u := near[i].unit

@@ -57,7 +57,7 @@ type recent struct {
 
 func newRecent(e *lane.Entry, arrived time.Time) *recent {
 	next := &recent{Entry: e, arrived: arrived}
-	next.askedAfter.Store(int64(-claimLife))
+	next.askedAfter.Store(int64(-pinLife))
 	return next
 }
 

@@ -149,7 +149,7 @@ func (l *pageLoader) get(ctx context.Context, f *file, group int, allow allowanc
 		time.Sleep(joinTime) // for the other plans of the same fetch
 	}
 	for {
-		held, load := l.claim(f, group, allow)
+		held, load := l.reserve(f, group, allow)
 		if load != nil {
 			l.fetch(ctx, load)
 			return held.data, held.err
@@ -175,8 +175,8 @@ type pageLoad struct {
 	spareBytes int64 // the unwanted ones that their readers pay for
 }
 
-// claim gives a page group its turn. If it returns a load, the caller must fetch it.
-func (l *pageLoader) claim(f *file, group int, allow allowance) (*heldGroup, *pageLoad) {
+// reserve gives a page group its turn. If it returns a load, the caller must fetch it.
+func (l *pageLoader) reserve(f *file, group int, allow allowance) (*heldGroup, *pageLoad) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if held := l.held[f.key(group)]; held != nil {

@@ -183,3 +183,20 @@ func TestAConsumerThatHasFallenOutOfMemoryCatchesUp(t *testing.T) {
 		})
 	}
 }
+
+// A spare sends a consumer back to its writer only if it has read Old events there.
+func TestEventsAreOldByTheirAgeEvenInTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.write(false, s.allLanes()...)
+		time.Sleep(windowLife - time.Second)
+		s.write(false, s.allLanes()...)
+		for from, old := range []bool{true, false} {
+			wants := s.wantAll(record.Offset(from))
+			s.advance(wants)
+			if wants[0].Old != old {
+				t.Errorf("from offset %d, Old is %v", from, wants[0].Old)
+			}
+		}
+	})
+}

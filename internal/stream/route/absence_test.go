@@ -123,8 +123,8 @@ func TestNobodyMovesWhenTheStoreIsDownForAll(t *testing.T) {
 				time.Sleep(outage)
 			}
 		}
-		if doubt := peers[0].news.Load().doubt; left.Load() != 0 || doubt != 0 {
-			t.Errorf("%d brokers left, and the doubt is %d", left.Load(), doubt)
+		if storeCheck := peers[0].news.Load().storeCheck; left.Load() != 0 || storeCheck != 0 {
+			t.Errorf("%d brokers left, and the store check is at %d", left.Load(), storeCheck)
 		}
 	})
 }
@@ -182,8 +182,8 @@ func TestNobodyMovesWhenWritesFailForAll(t *testing.T) {
 				time.Sleep(outage)
 			}
 		}
-		if doubt := peers[0].news.Load().doubt; left.Load() != 0 || doubt != 0 {
-			t.Errorf("%d brokers left, and the doubt is %d", left.Load(), doubt)
+		if storeCheck := peers[0].news.Load().storeCheck; left.Load() != 0 || storeCheck != 0 {
+			t.Errorf("%d brokers left, and the store check is at %d", left.Load(), storeCheck)
 		}
 	})
 }

@@ -25,8 +25,8 @@ const (
 	askAfter = time.Second
 	// Brokers try the store in turns of so many, however many there are. A turn outlasts its probes.
 	brokersPerTurn = 3
-	turnTime       = objstore.Patience + time.Second
-	// A broker allows itself peerTimes as long as the others took to be answered, on top of the usual patience.
+	turnTime       = objstore.SilenceTimeout + time.Second
+	// A broker allows itself peerTimes as long as the others took to be answered, on top of the usual timeout.
 	peerTimes = 3
 )
 
@@ -39,8 +39,8 @@ func (r *Router) awaitCutOff(ctx context.Context) error {
 			continue
 		}
 		// Where answers take seconds, it is luck who gets one first.
-		patience := min(objstore.Patience+peerTimes*time.Since(asked), objstore.MaxPatience)
-		if !r.cfg.Store.Answers(ctx, patience) {
+		timeout := min(objstore.SilenceTimeout+peerTimes*time.Since(asked), objstore.MaxSilenceTimeout)
+		if !r.cfg.Store.Answers(ctx, timeout) {
 			break
 		}
 	}
@@ -60,7 +60,7 @@ func (r *Router) askPeers(ctx context.Context) error {
 		return err
 	}
 	raised := r.news.Load()
-	for latest := raised; latest.doubt != 0 && latest.doubt == raised.doubt; latest = r.news.Load() {
+	for latest := raised; latest.storeCheck != 0 && latest.storeCheck == raised.storeCheck; latest = r.news.Load() {
 		select {
 		case <-latest.old:
 		case <-ctx.Done():
@@ -72,24 +72,24 @@ func (r *Router) askPeers(ctx context.Context) error {
 
 // answerStoreChecks answers every broker's question, this one's too, until ctx ends.
 func (r *Router) answerStoreChecks(ctx context.Context) {
-	var doubt catalog.Revision
+	var storeCheck catalog.Revision
 	var nextTurn time.Time
 	for ctx.Err() == nil {
 		latest := r.news.Load()
 		first, turns := r.turnFor(latest)
-		if latest.doubt != doubt {
-			doubt = latest.doubt
+		if latest.storeCheck != storeCheck {
+			storeCheck = latest.storeCheck
 			nextTurn = time.Now().Add(time.Duration(first) * turnTime)
 		}
 		var due <-chan time.Time
-		if doubt != 0 {
+		if storeCheck != 0 {
 			due = time.After(time.Until(nextTurn))
 		}
 		select {
 		case <-due:
 			nextTurn = time.Now().Add(time.Duration(turns) * turnTime)
-			if r.cfg.Store.Answers(ctx, objstore.Patience) {
-				_ = r.commit(ctx, []catalog.Cond{catalog.Unchanged(storeCheckKey, doubt)}, catalog.Delete(catalog.Key(storeCheckKey)))
+			if r.cfg.Store.Answers(ctx, objstore.SilenceTimeout) {
+				_ = r.commit(ctx, []catalog.Cond{catalog.Unchanged(storeCheckKey, storeCheck)}, catalog.Delete(catalog.Key(storeCheckKey)))
 			}
 		case <-latest.old:
 		case <-ctx.Done():
@@ -100,10 +100,10 @@ func (r *Router) answerStoreChecks(ctx context.Context) {
 // turnFor returns which turn is this broker's for the present check, from 0, and how many
 // turns there are. The order differs for each check, so no broker is always waited for.
 func (r *Router) turnFor(latest *news) (own, turns int) {
-	if latest.doubt == 0 {
+	if latest.storeCheck == 0 {
 		return 0, 1
 	}
-	rank := func(b Broker) uint64 { return mix(mix(uint64(latest.doubt)) ^ uint64(b.ID)) }
+	rank := func(b Broker) uint64 { return mix(mix(uint64(latest.storeCheck)) ^ uint64(b.ID)) }
 	ahead := 0
 	for b := range latest.announced {
 		if rank(b) < rank(r.cfg.Self) {

@@ -35,11 +35,11 @@ const (
 
 // The kinds of move, as the log and the metrics name them.
 const (
-	moveReplace = "replace" // a spare took the seat of a broker that has gone
+	moveReplace = "replace" // a spare took the seat of a broker that has gone, or one on a crowded machine
 	moveSwap    = "swap"    // a slow broker lost its seat
 	moveSplit   = "split"
-	moveEven    = "even" // all cut points moved at once
-	moveShift   = "shift"
+	moveEven    = "even"  // all cut points moved at once
+	moveShift   = "shift" // one cut point or sequencer moved, or a lost zone's seats were given up
 	moveMerge   = "merge"
 )
 
@@ -57,6 +57,8 @@ type observation struct {
 
 // decide returns the seating that should be stored, which is usually the one that is, and its moves.
 func decide(o observation) (_ seating, moves []string) {
+	// Spares already stand in for the absent seats, since every broker fits the cells by itself. While
+	// that is not stored, a broker that returns has its seat again. So until things settle, no move is stored.
 	if o.fitted.replaced > 0 && !o.settled() {
 		next := o.stored.clone()
 		next.Backlog = o.backlog()
@@ -73,6 +75,7 @@ func decide(o observation) (_ seating, moves []string) {
 	// Seats are given by the latest ranking, which is otherwise stored only now and then.
 	moved := d.clone()
 	moved.rank(o)
+	// The most urgent rule comes first, and the first that makes a move ends the decision.
 	rules := []func(observation) []string{
 		moved.swapSlow, moved.evenOutFirst, moved.relieve, moved.sizeByLoad, moved.mergeSurplus, moved.reshapeIdle, moved.adjust,
 	}
@@ -81,6 +84,7 @@ func decide(o observation) (_ seating, moves []string) {
 			return moved.seating, append(moves, made...)
 		}
 	}
+	// No rule has made a move. What they have found out about the load is kept all the same.
 	d.Measured = moved.Measured
 	d.Sized = moved.Sized
 	d.Surplus = moved.Surplus
@@ -102,8 +106,8 @@ func (o observation) backlog() backlog {
 		if o.now.Sub(seen) >= calm && !b.Began.within(calm, o.now) {
 			b.Ended = momentOf(o.now)
 		}
-	case !o.findings.Backlog:
-	case b.Ended.within(relapseTime, o.now):
+	case !o.findings.Backlog: // there is none, and none begins
+	case b.Ended.within(relapseTime, o.now): // the last one goes on
 		b.Ended = 0
 	default:
 		b = backlog{Began: momentOf(o.now)}

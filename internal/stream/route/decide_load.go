@@ -1,6 +1,6 @@
 package route
 
-// Moving cut points, because of load. Each rule changes nothing unless it returns a move.
+// Moving cut points, because of load. A rule changes no cell unless it returns a move.
 
 import (
 	"maps"
@@ -191,6 +191,8 @@ func (d *draft) roomForCells() (room int) {
 	return room
 }
 
+// rest keeps the cells from first up to end from being split for splitRest. Just after a move, their
+// samples show what the clients had held back, and not the demand.
 func (d *draft) rest(first, end int, now time.Time) {
 	for i := first; i < end; i++ {
 		d.Cells[i].Split = momentOf(now)

@@ -28,6 +28,9 @@ const (
 )
 
 // swapSlow leaves out the slow seats' brokers, worst first, as far as the budgets allow. Spares take their seats.
+//
+// While seats catch up, after a backlog or a change of zones, any of them may look slow. Then
+// only a sick one is swapped, whose delay no backlog explains, and at most one in each swapPeriod.
 func (d *draft) swapSlow(o observation) (moves []string) {
 	found := slices.Concat(o.findings.Slow, o.findings.Sick)
 	behind := d.Backlog.lasts() || d.awaitsZonesClients(o.now)
@@ -42,12 +45,14 @@ func (d *draft) swapSlow(o observation) (moves []string) {
 	clusterSwaps := max(cellSwaps, len(seated)/seatsPerSwap)
 	paid := map[int]bool{} // the slow seats of one cell move together, as one swap
 	for _, finding := range found {
+		// A broker may be both slow and sick. It has no seat when it comes up the second time.
 		i, has := seated[finding.ID]
 		if !has || d.countLeftOut(o) >= mostSlow(len(o.reports)) {
 			continue
 		}
 		at, _ := slices.BinarySearchFunc(d.brokers, finding.ID, compareID)
 		slow := d.brokers[at]
+		// spend changes nothing by itself. The budgets are charged below, once the swap is certain.
 		cellBudget, cellMay := d.Cells[i].Swaps.spend(swapPeriod, cellSwaps, o.now)
 		clusterBudget, clusterMay := d.Swaps.spend(swapPeriod/time.Duration(clusterSwaps), clusterSwaps, o.now)
 		if !(cellMay || paid[i]) || !clusterMay || !d.isBetterWithout(slow, o) {
@@ -74,6 +79,7 @@ func (d *draft) emptyBudgetAfterLongBacklog(o observation) {
 	}
 }
 
+// swappedWithin reports whether any seat of the cluster has been swapped in the last span.
 func (d *draft) swappedWithin(span time.Duration, now time.Time) bool {
 	for _, slow := range d.Slow {
 		if slow.Since.within(span, now) {
@@ -99,6 +105,7 @@ func (d *draft) isBetterWithout(slow Broker, o observation) bool {
 		return d.quietSpares(slow.Zone) > 0
 	}
 	// The zone's other seats would share its lanes, or else its mates take its clients.
+	// That is better only if they would not be late themselves.
 	w, _ := o.history.lasting(d, firstSamples)
 	others, load := len(d.byZone[slow.Zone])-1, w.of(d.everyLane())
 	if others == 0 {
@@ -119,6 +126,7 @@ func (d *draft) passSequencing(cell int, slow Broker, found []vitals.Finding) {
 	}
 }
 
+// leaveOut lists a broker as slow, with one more strike, and gives its seat to a spare if its zone has one.
 func (d *draft) leaveOut(slow Broker, finding vitals.Finding, o observation) {
 	strikes := min(max(d.Slow[slow.ID].Strikes, 0)+1, mostStrikes)
 	unsequenced := slices.ContainsFunc(o.reports, func(r receivedReport) bool { return r.from == slow && r.Unsequenced })
@@ -130,7 +138,10 @@ func (d *draft) leaveOut(slow Broker, finding vitals.Finding, o observation) {
 // takeBack makes spares again of the brokers that have been left out for long enough, and have shown that they are well.
 func (d *draft) takeBack(o observation) {
 	for id, slow := range d.Slow {
+		// Each further strike makes it four times as long.
 		out := min(shortestOut<<(2*(min(max(slow.Strikes, 1), mostStrikes)-1)), longestOut)
+		// The judge counts every broker without a seat as a spare, also one that is left out for
+		// being slow. So one that is absent here has stopped, is drained, or has a seat again.
 		at := slices.IndexFunc(o.findings.Spares, func(s vitals.Spare) bool { return s.ID == id })
 		switch absent := at < 0; {
 		case (slow.Back || absent) && !slow.Since.within(strikeMemory, o.now):

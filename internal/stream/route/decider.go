@@ -36,6 +36,7 @@ func (v *view) decides(self Broker) bool {
 		return slices.Contains(v.members, self)
 	}
 	first := v.members[0]
+	// This is -1 if all share a machine, and then the next by id decides.
 	second := slices.IndexFunc(v.members, func(b Broker) bool { return b.machine() != first.machine() })
 	return self == first || self == v.members[max(second, 1)]
 }
@@ -114,12 +115,15 @@ func (r *Router) runDecider(ctx context.Context) {
 	}
 }
 
+// decideOnce judges the reports, and stores the seating that follows, if that differs from the stored one.
+// The commit requires the stored one to be unchanged, so a late decision cannot undo the other decider's.
 func (r *Router) decideOnce(ctx context.Context, d *decider, stored map[string]storedReport) error {
 	t, running, now := r.Current(), r.Running(), time.Now()
 	// After a stall of the catalog the brokers come back one by one.
 	if len(t.from.members) == 0 || r.SteadyFor() > 0 {
 		return nil
 	}
+	// Every running broker gets a report, which is empty if it has stored none.
 	var reports []receivedReport
 	current := map[string]bool{}
 	for _, b := range running {
@@ -149,6 +153,7 @@ func (r *Router) decideOnce(ctx context.Context, d *decider, stored map[string]s
 	if t.from.seatingRevision == 0 {
 		ops = append(ops, catalog.Delete(catalog.Key(oldPlanKey)))
 	}
+	// Reports have no lease, so those of brokers that have gone are deleted here.
 	for key, s := range stored {
 		if !current[key] && now.Sub(s.seen) >= oldAge && len(ops) < catalog.MaxOps/2 {
 			ops = append(ops, catalog.Delete(catalog.Key(key)))

@@ -53,11 +53,13 @@ func (s seating) fit(brokers []Broker, topics *topic.Set, capacity int) *draft {
 	d := &draft{seating: s.clone(), capacity: capacity}
 	d.setBrokers(brokers)
 	inUse := topics.LanesInUse()
+	// First the lanes that the stored cells know of. Those of newer topics are placed at the end.
 	known, _ := slices.BinarySearch(inUse, d.End)
 	d.lanes = inUse[:known]
 	d.dropEmptyCells()
 	d.dropDoubleSeats()
 
+	// Spares stand in for the seats whose brokers are away. decide goes by these counts to say when that is stored.
 	seats, filled := d.countSeats()
 	d.fillSeats()
 	_, refilled := d.countSeats()
@@ -108,7 +110,7 @@ func (d *draft) dropEmptyCells() {
 	}
 }
 
-// dropDoubleSeats mends a damaged seating.
+// dropDoubleSeats repairs a damaged seating.
 func (d *draft) dropDoubleSeats() {
 	seated := map[Broker]bool{}
 	for i, c := range d.Cells {

@@ -47,7 +47,8 @@ type history struct {
 	peak           load
 	events, usual  float64 // the cluster's a second: in the last sample, and before any backlog
 
-	// A stall is a backlog that more seats would not cure: the traffic has fallen, since something has failed that
+	// Here a stall is not one process's pause, as in vitals.Stalls.
+	// It is a backlog that more seats would not cure: the traffic has fallen, since something has failed that
 	// all need, or others take the seats' CPU. What they take then and just after is not the demand.
 	collapsed, catchingUp time.Time // when it last was
 
@@ -190,7 +191,7 @@ func strainsCatalog(reports []receivedReport) bool {
 
 // notePeak lets the peak fade by one sample, and raises it to the load that has lasted.
 func (h *history) notePeak() {
-	const fading = 1 - 0.693*float64(samplePeriod)/float64(peakHalfLife)
+	const fading = 1 - 0.693*float64(samplePeriod)/float64(peakHalfLife) // 0.693 is ln 2
 	if h.peak == nil {
 		h.peak = load{}
 	}
@@ -285,6 +286,7 @@ func (d *draft) loadOf(reports []receivedReport) load {
 			seats[seat{cell, r.from.Zone}] += weight
 		}
 	}
+	// A cell is too large as soon as one of its seats has too much. So its lanes are scaled to add up to the busiest seat's load.
 	busiest := make([]float64, len(d.Cells))
 	for s, events := range seats {
 		busiest[s.cell] = max(busiest[s.cell], events)

@@ -20,8 +20,8 @@ import (
 
 const (
 	leavingPrefix = prefix + "leaving/"
-	// leavingPatience bounds how long Linger waits for its announcement.
-	leavingPatience = 200 * time.Millisecond
+	// leavingTimeout bounds how long Linger waits for its announcement.
+	leavingTimeout = 200 * time.Millisecond
 	// drainNotice is how long a drained broker counts as leaving without saying so. Others
 	// hear of a drain as soon as it does itself, and so before its announcement.
 	drainNotice = 10 * time.Second
@@ -51,11 +51,11 @@ func (r *Router) Linger(ctx context.Context) (release func()) {
 }
 
 func (r *Router) awaitLeaving() {
-	patience := time.After(leavingPatience)
+	timeout := time.After(leavingTimeout)
 	for latest := r.news.Load(); !slices.Contains(latest.leaving, r.cfg.Self); latest = r.news.Load() {
 		select {
 		case <-latest.old:
-		case <-patience:
+		case <-timeout:
 			return
 		}
 	}

@@ -60,6 +60,7 @@ func (v *view) leaveOut(drained func(int32) bool) {
 		return !found
 	})
 	// When healthy brokers die, the least slow are needed again.
+	// So only the slowest stay out, as many as mostSlow allows of those that run now.
 	slices.SortStableFunc(slow, func(a, b Broker) int { return cmp.Compare(findings[b.ID].DelayMs, findings[a.ID].DelayMs) })
 	slow = slow[:min(len(slow), mostSlow(len(v.members)))]
 	isSlow := func(id int32) bool { return slices.ContainsFunc(slow, func(b Broker) bool { return b.ID == id }) }

@@ -23,11 +23,18 @@ func (t *Table) Replayer(of *topic.Topic, partition int32) (_ Broker, ok bool) {
 	return highest(replayers, uint64(id)*lane.Slots+uint64(slot)), len(replayers) > 0
 }
 
-// findReplayers returns the spares. It leaves out those beside a writer, and then the noisy, unless that is all of them.
+// seatsPerReplayer is how many seats may send their late consumers to one spare, if others could be used.
+const seatsPerReplayer = 4
+
+// findReplayers returns the spares. It leaves out the noisy, and then those beside a writer, unless too few would be left.
+// Where nearly every machine has a seat, those that have none are the ones that were too slow to keep it.
 func (t *Table) findReplayers() []Broker {
 	replayers := t.Spares()
-	for _, unfit := range []func(Broker) bool{t.BesideAWriter, t.IsNoisy} {
-		if fit := slices.DeleteFunc(slices.Clone(replayers), unfit); len(fit) > 0 {
+	seats := len(t.candidates) - len(replayers)
+	for _, unfit := range []func(Broker) bool{t.IsNoisy, t.BesideAWriter} {
+		fit := slices.DeleteFunc(slices.Clone(replayers), unfit)
+		enough := max(min(seats/seatsPerReplayer, len(replayers)/2), 1)
+		if len(fit) >= enough {
 			replayers = fit
 		}
 	}

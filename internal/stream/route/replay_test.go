@@ -29,6 +29,38 @@ func TestReplaysGoToHealthySparesAwayFromWriters(t *testing.T) {
 	}
 }
 
+func TestReplaysAreNotCrowdedOntoTheFewMachinesWithoutASeat(t *testing.T) {
+	const seats, beside = 12, 12
+	for name, c := range map[string]struct {
+		alone, noisy, want int // the noisy are among those that are alone
+	}{
+		"enough are alone":   {alone: 3, want: 3},
+		"one is alone":       {alone: 1, want: beside + 1},
+		"those are too slow": {alone: 3, noisy: 3, want: beside},
+	} {
+		table := &Table{cells: new(draft), seated: map[int32]int{}, seatMachines: map[string]int{}}
+		table.candidates = brokers(seats + beside + c.alone)
+		for i := range table.candidates {
+			b := &table.candidates[i]
+			b.Host = fmt.Sprint("machine-", i%seats)
+			switch alone := i - seats - beside; {
+			case i < seats:
+				table.seated[b.ID] = i
+				table.seatMachines[b.Host]++
+			case alone >= 0:
+				b.Host = fmt.Sprint("machine-", i)
+				if alone < c.noisy {
+					table.cells.Noisy = append(table.cells.Noisy, b.ID)
+				}
+			}
+		}
+		table.spares = func() []Broker { return table.candidates[seats:] }
+		if got := table.findReplayers(); len(got) != c.want {
+			t.Errorf("when %s, %d spares replay, and not %d: %v", name, len(got), c.want, got)
+		}
+	}
+}
+
 func TestATopicOfOneLaneIsReplayedBySeveralSpares(t *testing.T) {
 	topics, members := smallTopics(t, 16), brokers(30)
 	table := newTable(&view{members: members, capacity: SeatEvents}, members, topics)

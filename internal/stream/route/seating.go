@@ -14,7 +14,7 @@ const seatingKey = prefix + "cells"
 
 var seatingFormat = envelope.Format{Tag: "RC", Version: 1}
 
-// A seating is the stored cells, and all that bounds their moves. See docs/formats/routes.md.
+// A seating is the stored cells, and all that bounds their moves. See docs/internals/formats/routes.md.
 //
 // The bounds are stored with the cells so that they hold whichever broker decides, and however many do.
 type seating struct {
@@ -36,9 +36,9 @@ type seating struct {
 	// Slow has the brokers that have lately lost a seat for being slow, by id.
 	Slow map[int32]slowBroker `json:"Slow,omitempty"`
 
-	// Swaps is the whole cluster's budget for those.
+	// Swaps is the whole cluster's budget for taking seats from slow brokers.
 	Swaps budget `json:"SwapsMs,omitempty"`
-	// These say when the spares were last ranked, the cells evened out, and a slow move made.
+	// These say when the spares were last ranked, the cells last evened out, and draft.adjust last made a move.
 	Ranked   moment `json:"RankedMs,omitempty"`
 	Evened   moment `json:"EvenedMs,omitempty"`
 	Adjusted moment `json:"AdjustedMs,omitempty"`
@@ -54,6 +54,7 @@ type cell struct {
 	Sequencer string `json:"Sequencer,omitempty"`
 
 	Swaps budget `json:"SwapsMs,omitempty"`
+	// Split is when the cell was last split, evened out with all others, or had a seat swapped. See draft.rest.
 	Split moment `json:"SplitMs,omitempty"`
 }
 
@@ -116,13 +117,14 @@ func (m moment) within(span time.Duration, now time.Time) bool {
 }
 
 // A budget earns one move in each period, and saves up to burst of them. It holds
-// the moment by which the moves so far will have been earned.
+// the moment by which the moves so far will have been earned: a token bucket in one number.
 type budget moment
 
 // spend returns the budget after one more move, if that is allowed.
 func (b budget) spend(period time.Duration, burst int, now time.Time) (_ budget, allowed bool) {
 	full := period * time.Duration(burst)
 	owed := time.UnixMilli(int64(b)).Sub(now)
+	// No spending runs up twice the full debt. That is from a wrong clock, and must not block moves.
 	if owed < 0 || owed > 2*full {
 		owed = 0
 	}

@@ -1,6 +1,6 @@
 package route
 
-// Staying listed in a cluster that is short of processors as a whole. See journal/bug-large-cluster-collapses-without-processors.md.
+// Staying listed in a cluster that is short of processors as a whole. See journal/second-lease.md.
 //
 // There every broker misses a renewal now and then. Each lapse would give a seat to a spare that is as starved,
 // and has no connections or caches, and the broker would close its own. That extra work keeps the overload going.

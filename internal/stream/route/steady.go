@@ -1,6 +1,6 @@
 package route
 
-// What clients are shown after a stall of the catalog. See journal/bug-a-stall-of-the-catalog-moves-clients.md.
+// What clients are shown after a stall of the catalog. See journal/steady-metadata.md.
 //
 // A stall ends every lease. Announcements go one by one and come back one by one, and each broker passes through
 // tables of its own. A client that followed those would be sent to and fro, and its batches would overtake each other.

@@ -25,13 +25,13 @@ type band struct {
 	mailbox []func() // emptied as fast as it fills, since nothing in it waits
 	posted  chan struct{}
 
-	tenure       *tenure // nil unless this broker is the sequencer
-	takeover     takeover
-	stopKnocking context.CancelFunc
+	tenure               *tenure // nil unless this broker is the sequencer
+	takeover             takeover
+	withdrawPauseRequest context.CancelFunc
 }
 
 func newBand(s *Sequencer, id lane.Band) *band {
-	return &band{s: s, id: id, posted: make(chan struct{}, 1), takeover: takeover{self: s.cfg.Broker}, stopKnocking: func() {}}
+	return &band{s: s, id: id, posted: make(chan struct{}, 1), takeover: takeover{self: s.cfg.Broker}, withdrawPauseRequest: func() {}}
 }
 
 // post has the band's goroutine call do.
@@ -66,6 +66,7 @@ func (b *band) run(ctx context.Context) {
 		case <-b.posted:
 		case <-tick.C:
 		}
+		// A timer that fires late shows that this process stood still. Writers must not be blamed for that time.
 		if late := time.Since(due); late > busyTick && b.tenure != nil {
 			b.tenure.noteOwnStall(late)
 		}
@@ -119,6 +120,7 @@ func (b *band) receive(from *session, request Request) {
 	if b.tenure == nil {
 		return // the writer has been sent a Redirect
 	}
+	// A writer that has had no Welcome from this tenure sends all its offers again once it gets one.
 	m := b.tenure.memberOn(from)
 	if m == nil {
 		return

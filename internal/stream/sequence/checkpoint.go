@@ -47,7 +47,7 @@ type checkpointer struct {
 	staging       bool   // its images are being uploaded
 	draft         *draft // set from when the band has been read until the images are committed
 	restUntil     time.Time
-	failures      catalog.Patience
+	failures      catalog.FailureStreak
 	remake        bool // a stored checkpoint is damaged, so one is due now
 
 	checkpointed   lane.Position
@@ -218,7 +218,7 @@ func (t *tenure) endCheckpoint(err error) {
 	t.checkpointing = false
 	t.staging = false
 	t.s.tidyClaims()
-	worthReporting := t.failures.Exhausted(err)
+	worthReporting := t.failures.Persists(err)
 	if err == nil {
 		t.s.metrics.checkpoints.Inc()
 		return

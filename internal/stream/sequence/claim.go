@@ -12,7 +12,7 @@ import (
 )
 
 // An offer waits for a lane to load, a producer to be recalled or a topic to be recorded. After
-// minObstacleWait and its writer's patience, it goes on without the batches concerned, which are refused.
+// minObstacleWait and its writer's timeout, it goes on without the batches concerned, which are refused.
 // It waits for maxObstacleWait if that holds up no others.
 const (
 	minObstacleWait = 700 * time.Millisecond
@@ -29,6 +29,8 @@ func (t *tenure) claimWaiting() {
 			return
 		}
 		for _, o := range m.waiting {
+			// Whatever still waits would make its writer's PUT wait too, and with it the segment's other
+			// bands. So the writer is told to go on, and the claim is stored here later.
 			if o.late {
 				continue
 			}
@@ -64,16 +66,19 @@ func (t *tenure) awaitEra() {
 
 // tryClaim reports whether an offer has stopped waiting.
 func (t *tenure) tryClaim(o *offer) bool {
-	if o.doubtful {
-		if result := t.clearDoubt(o); result != nil {
+	if o.inDoubt {
+		if result := t.resolveInDoubt(o); result != nil {
 			delete(t.offers, o.Segment)
 			o.member.session.reply(result)
 			return true
 		}
 	}
-	if o.doubtful || !t.mayClaim() || !o.report.Stored && t.isInDoubt(o.member) {
+	// A writer that is likely to stall gets its claim only once it has stored, since
+	// all later claims would wait for its upload.
+	if o.inDoubt || !t.mayClaim() || !o.report.Stored && t.isLikelyToStall(o.member) {
 		return false
 	}
+	// No claim is made between two eras, or in one that the catalog log lacks: a restore would not follow it.
 	if _, open := t.s.cfg.Cluster.CurrentEra(); !open {
 		t.awaitEra()
 		return false
@@ -84,6 +89,7 @@ func (t *tenure) tryClaim(o *offer) bool {
 		return false
 	}
 	if err := t.claim(o, now.UnixMilli()); err != nil {
+		// The lanes' state may be half changed, so the tenure ends, and the next loads it from the catalog.
 		t.s.warn("cannot sequence a segment; loading the band again", "band", t.b.id, "error", err)
 		o.member.session.reply(&Result{Band: t.b.id, Segment: o.Segment, Err: ErrUnavailable})
 		t.startOver()
@@ -110,10 +116,10 @@ func (t *tenure) hasWaitedEnough(o *offer) bool {
 	if waited >= maxObstacleWait {
 		return true
 	}
-	// An obstacle that has outlasted one offer's patience does not hold up the next again.
-	patience := minObstacleWait + o.member.record.patience()
+	// An obstacle that has outlasted one offer's timeout does not hold up the next again.
+	timeout := minObstacleWait + o.member.record.timeout()
 	for i := range o.Blocks {
-		if !o.blocks[i].ready && max(waited, t.lane(o.Blocks[i].Lane).hinderedFor()) < patience {
+		if !o.blocks[i].ready && max(waited, t.lane(o.Blocks[i].Lane).hinderedFor()) < timeout {
 			return false
 		}
 	}
@@ -177,8 +183,10 @@ func (o *obstacles) refusal(b *lane.Batch) error {
 
 // claim gives an offer the next position. It has just been prepared.
 func (t *tenure) claim(o *offer, nowMs int64) error {
+	// A band's time never falls, though the last sequencer's clock may have been ahead of this one's.
 	nowMs = max(nowMs, t.tip().TimeMs)
 	claim := &Claim{Band: t.b.id, Segment: o.Segment, Term: t.opener.Position, Outcomes: make([]lane.Outcome, o.batches)}
+	// A block is never rewritten. So a batch that must not be stored is marked here, and the entry has readers skip it.
 	for _, i := range o.report.Withdrawn {
 		if i >= 0 && int(i) < o.batches {
 			claim.Outcomes[i].Err = lane.ErrWithdrawn
@@ -186,6 +194,8 @@ func (t *tenure) claim(o *offer, nowMs int64) error {
 	}
 	writers := t.admitUnsequenced(o, claim.Outcomes)
 
+	// Each lane is sequenced on a state that includes the open claims. So this claim need not wait
+	// for their commits, but is void if one of them is cut. tentative can then undo it.
 	tentative := lane.NewTentative()
 	entries := make([]*lane.Entry, len(o.Blocks))
 	rest := claim.Outcomes
@@ -200,6 +210,7 @@ func (t *tenure) claim(o *offer, nowMs int64) error {
 		l := t.lane(o.Blocks[i].Lane)
 		t.s.memory.ration(l, &block)
 		entries[i] = tentative.Sequence(l.state, &block, o.blocks[i].recalled(l), nowMs, outcomes)
+		// Sequencing knew only that these were withdrawn. Their producers are told the reason.
 		for j, err := range refusals {
 			outcomes[j] = lane.Outcome{Offset: -1, Err: err}
 		}
@@ -210,6 +221,8 @@ func (t *tenure) claim(o *offer, nowMs int64) error {
 	if err != nil {
 		return err
 	}
+	// The claim also says how far the band is committed. From that a restore can tell
+	// that an earlier segment is lost, and was not merely never stored.
 	entry = entry.Witnessing(t.committed.Position).WithWriters(writers)
 	e := &openEntry{entry: entry, tentative: tentative, offer: o, claim: claim, withdrawn: len(o.report.Withdrawn)}
 	if err := t.extend(e); err != nil {
@@ -243,6 +256,8 @@ func withdraw(batches []lane.Batch, obstacles *obstacles, outcomes []lane.Outcom
 
 // extend moves the tentative state past an entry.
 func (t *tenure) extend(e *openEntry) error {
+	// An entry belongs to every lane of its band, with a block for it or without.
+	// That keeps each lane's positions dense.
 	for i := range t.lanes {
 		l := &t.lanes[i]
 		if err := e.tentative.Apply(l.state, e.entry.Lane(l.id)); err != nil {

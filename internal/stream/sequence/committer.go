@@ -92,7 +92,7 @@ func (c *committer) usual() time.Duration {
 func (c *committer) isStrained() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Duration(c.took) >= slowLook && time.Since(c.last) < callTimeout
+	return time.Duration(c.took) >= slowProbe && time.Since(c.last) < callTimeout
 }
 
 // commitOne sends a step, and waits for its result.
@@ -108,6 +108,7 @@ func (c *committer) commitOne(ctx context.Context, s step) stepResult {
 	}
 }
 
+// commit appends the steps of several bands in one transaction, and tells each its result.
 func (c *committer) commit(ctx context.Context, steps []step) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -124,13 +125,17 @@ func (c *committer) commit(ctx context.Context, steps []step) {
 	if len(steps) == 0 {
 		return
 	}
+	// Each band is a part with a condition of its own, so one that has lost its position fails
+	// no other. The conditions of the transaction itself fail all of them.
 	txn := catalog.Txn{If: []catalog.Cond{topics.Guard()}, Parts: make([]catalog.Part, len(steps))}
 	oldest := cluster.NoObjects
 	for i, s := range steps {
 		txn.Parts[i] = s.band.Append(s.head, s.entries)
+		// A part that fails returns what is in its way: enough to recognise all its own entries, and one more.
 		txn.Parts[i].Else.Limit = len(s.entries) + 1
 		oldest = min(oldest, s.oldest)
 	}
+	// Rolling forward reads only recent segments, so it would miss the claim of an old one that was committed now.
 	if oldest != cluster.NoObjects {
 		txn.If = append(txn.If, cluster.SegmentsAreFresh(oldest))
 	}

@@ -31,7 +31,7 @@ func (b *band) endTenure(to, replace int32) {
 	b.s.tenures.Add(-1)
 }
 
-// startOver is the one remedy for whatever makes a tenure's memory doubtful. Its writers join again.
+// startOver is the one remedy for whatever makes a tenure's memory unreliable. Its writers join again.
 func (t *tenure) startOver() { t.b.endTenure(t.s.cfg.Broker, Nobody) }
 
 // yield ends a tenure that has found another's entry in its way. That may be unreadable, and nil.

@@ -84,16 +84,16 @@ func (h *history) add(e *lane.BandEntry) pastClaim {
 	return h.bySegment[e.Segment]
 }
 
-// clearDoubt is for an offer that was first sent before the history began. It returns the Result that
-// settles it, or else nil. The offer stays doubtful while earlier entries are being read.
-func (t *tenure) clearDoubt(o *offer) *Result {
+// resolveInDoubt is for an offer that was first sent before the history began. It returns the Result that
+// settles it, or else nil. The offer stays in doubt while earlier entries are being read.
+func (t *tenure) resolveInDoubt(o *offer) *Result {
 	h := &t.history
 	past, found := h.bySegment[o.Segment]
 	switch {
 	case found:
 		return t.resultOf(o.Offer, past)
 	case o.After >= h.floor:
-		o.doubtful = false
+		o.inDoubt = false
 	case h.reading:
 	case h.trail.Object == "":
 		return &Result{Band: t.b.id, Segment: o.Segment, Err: ErrForgotten, Unclaimed: true}

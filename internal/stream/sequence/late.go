@@ -29,6 +29,7 @@ func (t *tenure) storeLateClaims() {
 		if e.offer == nil || e.encoded != nil || e.late.storing || e.late.stored {
 			continue
 		}
+		// A claim may still get into its writer's segment, until the PUT has begun or the writer was told not to wait.
 		missed := e.offer.late || e.offer.report.Sealed || e.offer.report.Stored
 		if !missed || e.isCarried() || e.isOutdated() || time.Now().Before(e.late.retryAt) {
 			continue

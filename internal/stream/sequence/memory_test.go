@@ -99,7 +99,7 @@ func TestMadeUpProducersAreBoundedHoweverManyLanesTheyWrite(t *testing.T) {
 }
 
 // A lane that leaves memory makes room for the next flood, and brings its producers back with it.
-// See journal/bug-w8-made-up-producers.md.
+// See journal/rationing-producers.md.
 func TestLanesThatWereFloodedInTurnFitInMemoryTogether(t *testing.T) {
 	var verdict error
 	synctest.Test(t, func(t *testing.T) {
@@ -208,7 +208,7 @@ func TestProducersThatAreUnderWayLeaveTheTrickleToNewOnes(t *testing.T) {
 	})
 }
 
-// See journal/bug-w8-made-up-producers.md.
+// See journal/rationing-producers.md.
 func TestMadeUpProducersThatWriteEveryPartitionFitInMemory(t *testing.T) {
 	var verdict error
 	synctest.Test(t, func(t *testing.T) {

@@ -79,18 +79,18 @@ func TestARecallHoldsUpOnlyItsOwnWriter(t *testing.T) {
 	})
 }
 
-// A transcript has all that was committed up to a revision.
-type transcript struct{ reached atomic.Int64 }
+// A catalog log has all that was committed up to a revision.
+type catalogLog struct{ reached atomic.Int64 }
 
-func (tr *transcript) catchUp(r *rig) {
+func (tr *catalogLog) catchUp(r *rig) {
 	tr.reached.Store(int64(must(r.catalog.Read(r.t.Context(), catalog.Latest, topic.Keys)).Revision))
 }
 
-func (tr *transcript) HasTopic(change topic.Change) bool {
+func (tr *catalogLog) HasTopic(change topic.Change) bool {
 	return int64(change.Revision) <= tr.reached.Load()
 }
 
-func (tr *transcript) AwaitTopic(ctx context.Context, change topic.Change) error {
+func (tr *catalogLog) AwaitTopic(ctx context.Context, change topic.Change) error {
 	for !tr.HasTopic(change) {
 		if err := backoff.Sleep(ctx, 10*time.Millisecond); err != nil {
 			return err
@@ -99,14 +99,14 @@ func (tr *transcript) AwaitTopic(ctx context.Context, change topic.Change) error
 	return nil
 }
 
-func (tr *transcript) AwaitRevision(ctx context.Context, revision catalog.Revision) error {
+func (tr *catalogLog) AwaitRevision(ctx context.Context, revision catalog.Revision) error {
 	return tr.AwaitTopic(ctx, topic.Change{Revision: revision})
 }
 
-func TestASlotGetsNoEventsUntilTheTranscriptHasItsTopic(t *testing.T) {
+func TestASlotGetsNoEventsUntilTheCatalogLogHasItsTopic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, tr := newRig(t), new(transcript)
-		b := r.start(1, sequence.Config{Transcript: tr})
+		r, tr := newRig(t), new(catalogLog)
+		b := r.start(1, sequence.Config{CatalogLog: tr})
 		old := b.create("old", 1)
 		wait := b.submit(event(old, 0, 8, 0))
 		time.Sleep(3 * time.Second)
@@ -122,10 +122,10 @@ func TestASlotGetsNoEventsUntilTheTranscriptHasItsTopic(t *testing.T) {
 	})
 }
 
-func TestNoClaimFollowsAHoleUntilTheTranscriptHasIt(t *testing.T) {
+func TestNoClaimFollowsAHoleUntilTheCatalogLogHasIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, tr := newRig(t), new(transcript)
-		b := r.start(1, sequence.Config{Transcript: tr})
+		r, tr := newRig(t), new(catalogLog)
+		b := r.start(1, sequence.Config{CatalogLog: tr})
 		orders := b.create("orders", 1)
 		tr.catchUp(r)
 		nowMs := time.Now().UnixMilli()

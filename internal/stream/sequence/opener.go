@@ -35,15 +35,15 @@ func (b *band) seekTenure(ctx context.Context) {
 	}
 	dated, known := b.takeover.datedTerm, b.takeover.knownHead
 	b.s.tasks.Go(func() {
-		seen, err := b.look(ctx, dated, known, next == doInspect)
+		seen, err := b.probe(ctx, dated, known, next == doInspect)
 		b.post(func() {
 			if err != nil {
 				b.fail(err)
 				return
 			}
 			switch b.takeover.sighted(seen, b.hinted()) {
-			case doKnockAndOpen:
-				b.knock(ctx)
+			case doPauseAndOpen:
+				b.requestPause(ctx)
 				b.open(ctx, seen)
 			case doOpen:
 				b.open(ctx, seen)
@@ -53,8 +53,8 @@ func (b *band) seekTenure(ctx context.Context) {
 	})
 }
 
-// look finds out who holds the band. dated is a term whose age is known already, and known a position that the band has reached.
-func (b *band) look(ctx context.Context, dated, known lane.Position, inspect bool) (seen sighting, err error) {
+// probe finds out who holds the band. dated is a term whose age is known already, and known a position that the band has reached.
+func (b *band) probe(ctx context.Context, dated, known lane.Position, inspect bool) (seen sighting, err error) {
 	if inspect {
 		if _, err := b.read(ctx); err != nil {
 			return sighting{}, err
@@ -85,24 +85,24 @@ func (b *band) look(ctx context.Context, dated, known lane.Position, inspect boo
 		return seen, nil
 	}
 	seen.age = contestMemory // if the opener has been trimmed
-	item, err := catalog.Get(ctx, b.s.looks, b.id.Key(seen.newest.Term))
+	item, err := catalog.Get(ctx, b.s.probes, b.id.Key(seen.newest.Term))
 	if opener, absent := lane.DecodeBandItem(item); absent == nil {
 		seen.age = b.s.cfg.Now().Sub(time.UnixMilli(opener.TimeMs))
 	}
 	return seen, err
 }
 
-// readNewest spares the catalog a walk over the keys before known, which is nearly all that a look costs it.
+// readNewest spares the catalog a walk over the keys before known, which is nearly all that a probe costs it.
 func (b *band) readNewest(ctx context.Context, known lane.Position) (catalog.View, error) {
 	if known > 0 {
 		recent := b.id.NewestEntry()
 		recent.Start = b.id.Key(known)
 		// It finds nothing if the band has been deleted, or the catalog rolled back.
-		if view, err := b.s.looks.Read(ctx, catalog.Latest, recent); err != nil || view.First(0).Revision != 0 {
+		if view, err := b.s.probes.Read(ctx, catalog.Latest, recent); err != nil || view.First(0).Revision != 0 {
 			return view, err
 		}
 	}
-	return b.s.looks.Read(ctx, catalog.Latest, b.id.NewestEntry())
+	return b.s.probes.Read(ctx, catalog.Latest, b.id.NewestEntry())
 }
 
 func (b *band) read(ctx context.Context) (*lane.BandLog, error) {
@@ -158,6 +158,8 @@ func (b *band) openTerm(ctx context.Context, seen sighting) (*lane.BandLog, erro
 	if now.IsZero() {
 		return nil, errors.New("the clocks do not agree on the time of day")
 	}
+	// The opener takes the next position, which fences the last sequencer: its next append finds the
+	// position taken. So nobody has to agree that it has stopped, and no clock is involved.
 	opener := b.id.Opener(seen.newest, b.s.cfg.Broker, now.UnixMilli())
 	if err := b.commitOpener(ctx, seen.era, opener); err != nil {
 		return nil, err
@@ -168,6 +170,7 @@ func (b *band) openTerm(ctx context.Context, seen sighting) (*lane.BandLog, erro
 	if err != nil {
 		return nil, err
 	}
+	// An entry after the opener means that this term has been ended already.
 	if len(stored.Entries) == 0 || stored.Newest().Position != opener.Position {
 		return nil, errLostRace
 	}
@@ -180,6 +183,8 @@ func (b *band) commitOpener(ctx context.Context, era cluster.Era, opener *lane.B
 	defer cancel()
 	first := step{band: b.id, era: era, head: opener.Position - 1, entries: [][]byte{opener.Encode()}, oldest: cluster.NoObjects}
 	result := b.s.committer.commitOne(ctx, first)
+	// A conflict applied nothing, and comes from a condition that all bands share,
+	// such as a deleted topic. So the same opener is tried again.
 	for retry := (backoff.Backoff{Min: minRetry, Max: maxRetry}); errors.Is(result.err, catalog.ErrConflict) && retry.Wait(ctx) == nil; {
 		result = b.s.committer.commitOne(ctx, first)
 	}
@@ -189,16 +194,16 @@ func (b *band) commitOpener(ctx context.Context, era cluster.Era, opener *lane.B
 	return result.err
 }
 
-// awaitRepairs waits until the transcript has every entry that no claim can prove. A restore would stop before it.
+// awaitRepairs waits until the catalog log has every entry that no claim can prove. A restore would stop before it.
 func (b *band) awaitRepairs(ctx context.Context, stored *lane.BandLog) error {
-	if b.s.cfg.Transcript == nil {
+	if b.s.cfg.CatalogLog == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for _, e := range slices.Backward(stored.Entries) {
 		if e.Broker == Nobody {
-			return b.s.cfg.Transcript.AwaitRevision(ctx, e.Revision)
+			return b.s.cfg.CatalogLog.AwaitRevision(ctx, e.Revision)
 		}
 	}
 	return nil
@@ -207,7 +212,7 @@ func (b *band) awaitRepairs(ctx context.Context, stored *lane.BandLog) error {
 func (b *band) beginTenure(t *tenure) {
 	b.tenure = t
 	b.s.tenures.Add(1)
-	b.stopKnocking()
+	b.withdrawPauseRequest()
 	for _, j := range b.takeover.opened(b.hinted()) {
 		t.welcome(j.from, j.Writer)
 	}

@@ -54,6 +54,8 @@ func (t *tenure) admitUnsequenced(o *offer, outcomes []lane.Outcome) lane.Writer
 	for i := range o.Blocks {
 		block := &o.Blocks[i]
 		for _, b := range block.Unsequenced {
+			// A Tip may name an entry that was not committed. A cut gives that position to
+			// another, so it counts only within its term.
 			if b.Tip.Term == previous.Term {
 				b.Seen = max(b.Seen, b.Tip.Position)
 			}

@@ -89,8 +89,8 @@ const Nobody = lane.Nobody
 type Dialer interface {
 	// Dial never blocks. A broker that cannot be reached gives a Link that closes.
 	Dial(broker int32, to Receiver) Link
-	// Patience is how long a round trip to another broker may take, at the present load. It never blocks.
-	Patience() time.Duration
+	// RoundTripTimeout is how long a round trip to another broker may take, at the present load. It never blocks.
+	RoundTripTimeout() time.Duration
 }
 
 // A Link carries a writer's messages to one sequencer. They arrive in order and at most once, and
@@ -301,7 +301,7 @@ var (
 	// ErrForgotten ends an offer that was sent again too late.
 	ErrForgotten = errors.New("the band was trimmed before the commit was confirmed")
 	// ErrUnavailable is the outcome of a batch whose producer's state cannot be read, or whose topic
-	// the transcript lacks. It also ends an offer that is malformed, or has waited for too long.
+	// the catalog log lacks. It also ends an offer that is malformed, or has waited for too long.
 	ErrUnavailable = errors.New("the partition cannot be sequenced now")
 	// ErrBehind is the outcome of a batch whose table is too far behind. Its writer should refuse
 	// the slot's batches by itself for a second, and not upload them.

@@ -22,7 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/sequence"
 )
 
-// moment is long enough for all that needs no patience.
+// moment is long enough for all that waits for no timeout.
 const moment = 50 * time.Millisecond
 
 // A puppet is a writer of band 0.

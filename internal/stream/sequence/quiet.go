@@ -12,8 +12,10 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
+// QuietAfter is how long after its last offer a band gets its closing checkpoint.
+const QuietAfter = 15 * time.Second
+
 const (
-	quietAfter = 15 * time.Second
 	// A tail is long from quietEntries or quietBytes on. One entry of a busy band takes kilobytes.
 	quietEntries = lane.QuietEntries
 	quietBytes   = 32 << 10
@@ -31,7 +33,7 @@ type spillWatch struct {
 	shedAt   lane.Position // foldedAt, as of the last checkpoint
 }
 
-func (t *tenure) isQuiet() bool { return time.Since(t.lastOffer) >= quietAfter }
+func (t *tenure) isQuiet() bool { return time.Since(t.lastOffer) >= QuietAfter }
 
 // noteTail takes in the entries that a tenure begins with.
 func (t *tenure) noteTail(entries []*lane.BandEntry) {

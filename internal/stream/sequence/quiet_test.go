@@ -113,3 +113,24 @@ func TestABandThatFallsQuietAsItMovesIsCheckpointed(t *testing.T) {
 		})
 	}
 }
+
+func TestABandThatIsHandedOverJustAfterItsLastEventIsCheckpointed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.hint.Store(1)
+		a := r.start(1, defaults)
+		r.start(2, defaults)
+		orders := a.create("orders", 1)
+		const events = 150
+		for i := range int32(events) {
+			must(0, a.produce(event(orders, 0, 7, i)).Err)
+			time.Sleep(200 * time.Millisecond)
+		}
+		r.hint.Store(2)
+		a.Sequencer.Drain(t.Context())
+		time.Sleep(time.Minute)
+		if got := r.checkpointOf(orders).Position; got < events {
+			t.Errorf("after %d entries the checkpoint is at %d", events, got)
+		}
+	})
+}

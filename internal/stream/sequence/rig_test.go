@@ -43,7 +43,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T) *rig {
-	t.Cleanup(func() { time.Sleep(time.Minute) }) // a broker's last look at its lease outlives it
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // a broker's last lease check outlives it
 	return &rig{t: t, catalog: catalog.NewMemory(), store: objstore.NewMemory()}
 }
 

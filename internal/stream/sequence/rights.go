@@ -32,7 +32,7 @@ func (t *tenure) startOverIfRevoked() {
 		e.unjudgedSince = time.Now()
 	}
 	writer := e.offer.member
-	if e.hasWithdrawn() || writer == nil || time.Since(e.unjudgedSince) > writer.record.patience() {
+	if e.hasWithdrawn() || writer == nil || time.Since(e.unjudgedSince) > writer.record.timeout() {
 		t.startOver()
 	}
 }

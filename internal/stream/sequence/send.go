@@ -39,6 +39,8 @@ func (t *tenure) seal(e *openEntry) bool {
 	if e.encoded != nil {
 		return true
 	}
+	// The bucket must have both the events and the claim before the catalog does.
+	// Otherwise a consumer could see offsets that no restore would find.
 	claimStored := e.isCarried() || e.late.stored
 	if e.needsWriter() || !claimStored {
 		return false
@@ -48,6 +50,7 @@ func (t *tenure) seal(e *openEntry) bool {
 	if !e.isCarried() {
 		e.oldest = min(e.oldest, e.late.generation)
 	}
+	// The claim was made before the upload, when nobody knew under which of its names the segment would land.
 	e.entry = e.entry.WithCopy(e.offer.report.Copy)
 	e.encoded = t.s.forCatalog(e).Encode()
 	return true
@@ -66,6 +69,8 @@ func (s *Sequencer) forCatalog(e *openEntry) *lane.BandEntry {
 	return e.lean
 }
 
+// sendReady gives the committer the oldest open entries that the bucket has, as one step.
+// A band has one step under way at a time, since each builds on the head that the last has left.
 func (t *tenure) sendReady() {
 	if t.leavesGap() {
 		t.lastProgress = time.Now() // a gap is no stall
@@ -77,6 +82,7 @@ func (t *tenure) sendReady() {
 	rights, _ := t.s.cfg.Users.Revision()
 	next := step{band: t.b.id, era: t.era, rights: rights, head: t.committed.Position, oldest: cluster.NoObjects}
 	for _, e := range t.open[:min(len(t.open), maxStepEntries)] {
+		// Each entry's offsets follow on from the last one's, so the first that is not ready holds up the rest.
 		if !t.seal(e) || !e.isAllowedAt(rights) || len(next.entries) > 0 && next.bytes()+len(e.encoded) > maxTxnBytes {
 			break
 		}
@@ -103,11 +109,14 @@ func (t *tenure) settle(sent int, result stepResult) {
 			t.confirm(result.took)
 		}
 	case err == nil:
+		// The position was taken: by an earlier send of these very entries whose reply
+		// was lost, or by another sequencer.
 		t.recognise(result.found, sent)
 	case errors.Is(err, ErrSwept), errors.Is(err, cluster.ErrEraOver), errors.Is(err, topic.ErrNotFound):
 		// The next tenure finds out what was committed, and refuses what never can be.
 		t.startOver()
 	default:
+		// The entries stay open and sealed, and the same bytes are sent again. Whether this send has landed shows then.
 		if errors.Is(err, catalog.ErrUnknown) {
 			t.s.metrics.unknowns.Inc()
 		}
@@ -146,6 +155,7 @@ func (t *tenure) confirm(took time.Duration) {
 		t.s.log.Claims.Keep(e.lean, e.entry)
 	}
 	t.announce(e.entry)
+	// A cut's opener is committed. Only now may its term have claims: see mayClaim.
 	if e.offer == nil {
 		t.opener = e.entry
 		return

@@ -43,8 +43,8 @@ func (t *tenure) wellBeside(loss Loss) (well *member) {
 	return well
 }
 
-// isInDoubt reports whether a claim that m had before its PUT would probably hold up others.
-func (t *tenure) isInDoubt(m *member) bool {
+// isLikelyToStall reports whether a claim that m had before its PUT would probably hold up others.
+func (t *tenure) isLikelyToStall(m *member) bool {
 	if m.record.isOnProbation() {
 		return true
 	}

@@ -17,23 +17,23 @@ const (
 	minTruce    = 600 * time.Millisecond
 	maxTruce    = 2 * time.Second
 	truceMemory = 10 * time.Second
-	// turnLooks is a turn's length in looks at the catalog, once those are slow. It has to last for several calls in a row.
-	turnLooks = 8
+	// turnProbes is a turn's length in probes of the catalog, once those are slow. It has to last for several calls in a row.
+	turnProbes = 8
 	// minNotice is enough for a writer to reach a holder that is well.
 	minNotice = 200 * time.Millisecond
 	// noticesPerWait makes a notice a part of the wait that has led to it.
 	noticesPerWait = 3
 	// maxNotice is for a catalog that stays slow, as under overload. Clients wait for longer.
 	maxNotice = 20 * time.Second
-	// noticeLooks bounds a notice in slow looks, so that a catalog which is only a little slow earns less than that.
-	noticeLooks = 2 * turnLooks
+	// noticeProbes bounds a notice in slow probes, so that a catalog which is only a little slow earns less than that.
+	noticeProbes = 2 * turnProbes
 
-	// slowLook is how long a look at the catalog may take before the catalog is suspected, and not the sequencer.
-	slowLook = 250 * time.Millisecond
-	// After a slow look, writers that only insist cause no other for restingLooks times as long, up to maxLookRest.
-	// A slow catalog makes all of them overdue, so their looks would keep it slow.
-	restingLooks = 4
-	maxLookRest  = 4 * time.Second
+	// slowProbe is how long a probe of the catalog may take before the catalog is suspected, and not the sequencer.
+	slowProbe = 250 * time.Millisecond
+	// After a slow probe, writers that only insist cause no other for restingProbes times as long, up to maxProbeRest.
+	// A slow catalog makes all of them overdue, so their probes would keep it slow.
+	restingProbes = 4
+	maxProbeRest  = 4 * time.Second
 	// joinLife is how long a Join is acted on. Its writer repeats it sooner, if it still has a reason.
 	joinLife = time.Second
 	// inspectEvery is how often a band with a damaged entry is read again.
@@ -48,7 +48,7 @@ const (
 // A takeover answers the Joins that find no tenure, and remembers what outlasts one.
 // It takes messages and ticks, and returns what its band is to do. It never waits, and calls nothing.
 //
-//	idle ── tick ──► looking ── sighted ──► opening ── opened ──► idle, beside a tenure
+//	idle ── tick ──► probing ── sighted ──► opening ── opened ──► idle, beside a tenure
 //	  ▲                 │ sighted, failed      │ failed
 //	  └─────────────────┴──────────────────────┘
 //
@@ -58,21 +58,21 @@ type takeover struct {
 	phase phase
 	joins []waitingJoin // one for each session at most
 
-	knownHead     lane.Position // as of the last look
-	datedTerm     lane.Position // the last whose age was looked at
-	termBegan     time.Time
-	notice        notice
-	lastInsisted  time.Time
-	waited        time.Duration // by the writer that insists
-	waitBegan     time.Time
-	truce         penalty
-	lastSlowLook  time.Time
-	restsUntil    time.Time // see restingLooks
-	lastKnock     time.Time
-	damaged       time.Time // when the band was last read, if that found damage
-	replaced      int32     // the broker that the band was last taken from, while returnWait lasts
-	returnWait    penalty
-	lastContested time.Time
+	knownHead        lane.Position // as of the last probe
+	datedTerm        lane.Position // the last whose age was looked at
+	termBegan        time.Time
+	notice           notice
+	lastInsisted     time.Time
+	waited           time.Duration // by the writer that insists
+	waitBegan        time.Time
+	truce            penalty
+	lastSlowProbe    time.Time
+	restsUntil       time.Time // see restingProbes
+	lastPauseRequest time.Time
+	damaged          time.Time // when the band was last read, if that found damage
+	replaced         int32     // the broker that the band was last taken from, while returnWait lasts
+	returnWait       penalty
+	lastContested    time.Time
 }
 
 // A phase says which call is under way.
@@ -80,7 +80,7 @@ type phase int
 
 const (
 	idle phase = iota
-	looking
+	probing
 	opening
 )
 
@@ -89,10 +89,10 @@ type action int
 
 const (
 	doNothing action = iota
-	doLook
-	doInspect // look, but first see that all of the band can be read
+	doProbe
+	doInspect // probe, but first see that all of the band can be read
 	doOpen
-	doKnockAndOpen
+	doPauseAndOpen
 )
 
 // A notice is a holder's last chance to serve a writer that insists. That writer may never have been sent to it.
@@ -101,17 +101,21 @@ type notice struct {
 	given   time.Time // zero if there is none
 	length  time.Duration
 	races   int           // how many openers have been tried against it since
-	slowest time.Duration // of the looks since
+	slowest time.Duration // of the probes since
 }
 
-// allowFor takes the time of a look. One that has waited out an outage adds little, but each slow one adds as much again.
-func (n *notice) allowFor(look time.Duration) {
-	n.slowest = max(n.slowest, look)
-	if look < slowLook {
-		n.length = max(n.length, turnLooks*look)
+// allowFor takes the time of a probe. One that has waited out an outage adds little, but each slow one adds as much again.
+func (n *notice) allowFor(probe time.Duration) {
+	n.slowest = max(n.slowest, probe)
+	if probe < slowProbe {
+		n.length = max(n.length, turnProbes*probe)
 	} else {
-		n.length = min(n.length+turnLooks*slowLook, noticeLooks*n.slowest, maxNotice)
+		n.prolong(turnProbes * slowProbe)
 	}
+}
+
+func (n *notice) prolong(by time.Duration) {
+	n.length = min(n.length+by, noticeProbes*n.slowest, maxNotice)
 }
 
 type waitingJoin struct {
@@ -121,7 +125,7 @@ type waitingJoin struct {
 	insists bool
 }
 
-// A sighting is what a look at the catalog has found.
+// A sighting is what a probe of the catalog has found.
 type sighting struct {
 	era    cluster.Era
 	newest *lane.BandEntry // nil if the band has no entry
@@ -176,11 +180,11 @@ func (k *takeover) tick() action {
 	if len(k.joins) == 0 || onlyInsist && time.Now().Before(k.restsUntil) {
 		return doNothing
 	}
-	k.phase = looking
+	k.phase = probing
 	if !k.damaged.IsZero() {
 		return doInspect // or each try would add an opener, and nobody would trim them
 	}
-	return doLook
+	return doProbe
 }
 
 // sighted answers the waiting Joins, or has a term opened for them.
@@ -203,8 +207,11 @@ func (k *takeover) sighted(seen sighting, hinted int32) action {
 		k.phase = opening
 		return k.race()
 	default:
-		if seen.took >= slowLook {
-			k.restsUntil = time.Now().Add(min(restingLooks*seen.took, maxLookRest))
+		if seen.took >= slowProbe {
+			rest := min(restingProbes*seen.took, maxProbeRest)
+			k.restsUntil = time.Now().Add(rest)
+			// No slow probe prolongs the notice meanwhile. It must not run out, and leave one lucky probe to decide.
+			k.notice.prolong(rest)
 		}
 		k.putOff(naming(holder))
 		// A complaint goes along, or a holder that has resigned would send the writer back to whoever failed it.
@@ -213,7 +220,7 @@ func (k *takeover) sighted(seen sighting, hinted int32) action {
 	return doNothing
 }
 
-// failed takes the error of a look or an opener. After a lost race the Joins stay, so the next tick looks again.
+// failed takes the error of a probe or an opener. After a lost race the Joins stay, so the next tick probes again.
 func (k *takeover) failed(err error) {
 	k.phase = idle
 	if errors.Is(err, errLostRace) {
@@ -277,14 +284,14 @@ func (k *takeover) hasHadItsTurn(seen sighting) bool {
 		k.termBegan = time.Now().Add(-max(seen.age, 0)) // so a wrong clock cannot prolong a turn
 	}
 	if k.notice.given.IsZero() || k.notice.holder != holder {
-		// A long wait is a sign of load too, since even an overloaded catalog answers a look or two at once.
+		// A long wait is a sign of load too, since even an overloaded catalog answers a probe or two at once.
 		length := min(max(k.waited/noticesPerWait, minNotice), maxTruce)
 		k.notice = notice{holder: holder, given: time.Now(), length: length}
 	}
 	k.notice.allowFor(seen.took)
 
-	// One lucky look does not cut a turn short, and one that has waited out an outage prolongs it little.
-	turn := max(minTruce, turnLooks*seen.took, min(turnLooks*max(k.notice.slowest, 2*seen.commit), minTenure))
+	// One lucky probe does not cut a turn short, and one that has waited out an outage prolongs it little.
+	turn := max(minTruce, turnProbes*seen.took, min(turnProbes*max(k.notice.slowest, 2*seen.commit), minTenure))
 	if time.Since(k.truce.until) < truceMemory {
 		turn = max(turn, k.truce.length)
 	}
@@ -298,25 +305,25 @@ func (k *takeover) race() action {
 		return doOpen
 	}
 	k.notice.races++
-	if k.notice.races <= knockAfterRaces || time.Since(k.lastKnock) < knockSpacing*k.knockLength() {
+	if k.notice.races <= pauseAfterRaces || time.Since(k.lastPauseRequest) < pauseSpacing*k.pauseLength() {
 		return doOpen
 	}
-	k.lastKnock = time.Now()
-	return doKnockAndOpen
+	k.lastPauseRequest = time.Now()
+	return doPauseAndOpen
 }
 
-// knockLength is enough for the holder to hear a knock, and for a look and an opener after that.
-func (k *takeover) knockLength() time.Duration {
-	return min(max(turnLooks*k.notice.slowest, minKnock), maxKnock)
+// pauseLength is enough for the holder to hear a pause request, and for a probe and an opener after that.
+func (k *takeover) pauseLength() time.Duration {
+	return min(max(turnProbes*k.notice.slowest, minPause), maxPause)
 }
 
 // blamesCatalog gives the sequencer time to get going again, if the catalog has just been away.
 // It does so only once in a while, since a catalog may be slow for good.
 func (k *takeover) blamesCatalog(seen sighting) bool {
-	if seen.took < slowLook || time.Since(k.lastSlowLook) < truceMemory+seen.took {
+	if seen.took < slowProbe || time.Since(k.lastSlowProbe) < truceMemory+seen.took {
 		return false
 	}
-	k.lastSlowLook = time.Now()
+	k.lastSlowProbe = time.Now()
 	k.callTruce()
 	return true
 }

@@ -37,11 +37,11 @@ func heldBy(broker int32, age time.Duration) sighting {
 	return sighting{newest: &lane.BandEntry{Broker: broker, Term: 10 + lane.Position(broker)}, age: age}
 }
 
-// ask takes a Join as far as its look.
+// ask takes a Join as far as its probe.
 func (d *drive) ask(replace int32, insists bool, seen sighting, hinted int32) action {
 	d.t.Helper()
 	d.join(d.writer, &Join{Replace: replace}, insists)
-	d.want(d.tick(), doLook)
+	d.want(d.tick(), doProbe)
 	return d.sighted(seen, hinted)
 }
 
@@ -53,7 +53,7 @@ func (d *drive) want(got, want action, replies ...Reply) {
 	d.replies = nil
 }
 
-func TestWhatALookDecides(t *testing.T) {
+func TestWhatAProbeDecides(t *testing.T) {
 	slowly := heldBy(other, time.Hour)
 	slowly.took = time.Second
 	for name, c := range map[string]struct {
@@ -80,7 +80,7 @@ func TestWhatALookDecides(t *testing.T) {
 	}
 }
 
-func TestAWriterThatInsistsGivesEachHolderATurnAndThenKnocks(t *testing.T) {
+func TestAWriterThatInsistsGivesEachHolderATurnAndThenAsksForAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDrive(t)
 		insist := func(holder int32) action { return d.ask(Nobody, true, heldBy(holder, time.Hour), other) }
@@ -88,7 +88,7 @@ func TestAWriterThatInsistsGivesEachHolderATurnAndThenKnocks(t *testing.T) {
 			d.want(insist(holder), doNothing, &Redirect{To: holder, Replace: Nobody})
 			time.Sleep(minTruce)
 		}
-		for _, want := range []action{doOpen, doOpen, doOpen, doKnockAndOpen} {
+		for _, want := range []action{doOpen, doOpen, doOpen, doPauseAndOpen} {
 			d.want(insist(third), want)
 			d.failed(errLostRace)
 		}
@@ -116,7 +116,7 @@ func TestNoStateOfATakeoverIsADeadEnd(t *testing.T) {
 		}}
 	}
 	sight := func(holder int32, age time.Duration) event {
-		return event{fmt.Sprint("see ", holder, age), func(p phase) bool { return p == looking }, func(d *drive) { d.sighted(heldBy(holder, age), other) }}
+		return event{fmt.Sprint("see ", holder, age), func(p phase) bool { return p == probing }, func(d *drive) { d.sighted(heldBy(holder, age), other) }}
 	}
 	fail := func(err error) event { return event{err.Error(), calling, func(d *drive) { d.failed(err) }} }
 	events := []event{
@@ -165,7 +165,7 @@ func (d *drive) insistsWithSuccess() bool {
 	for began := time.Now(); time.Since(began) <= inspectEvery+2*maxTruce; time.Sleep(minTruce / 2) {
 		d.join(d.writer, &Join{Replace: Nobody}, true)
 		d.tick()
-		if d.phase == looking {
+		if d.phase == probing {
 			d.sighted(heldBy(other, 0), other)
 		}
 		if d.phase == opening {
@@ -191,20 +191,20 @@ func TestAThirdBrokerGetsATurnWhileTwoTakeTheBandFromEachOther(t *testing.T) {
 	})
 }
 
-func TestAfterASlowLookOnlyAComplaintOrAHandoverCausesAnotherAtOnce(t *testing.T) {
+func TestAfterASlowProbeOnlyAComplaintOrAHandoverCausesAnotherAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slowly := heldBy(other, 0)
-		slowly.took = 2 * slowLook
+		slowly.took = 2 * slowProbe
 		sentOn := &Redirect{To: other, Replace: Nobody}
 		d := newDrive(t)
 		d.want(d.ask(Nobody, true, slowly, other), doNothing, sentOn)
 		d.want(d.ask(Nobody, false, slowly, self), doNothing, sentOn)
 		d.want(d.ask(third, true, slowly, other), doNothing, &Redirect{To: other, Replace: third})
 
-		for began := time.Now(); time.Since(began) < restingLooks*slowly.took; time.Sleep(100 * time.Millisecond) {
+		for began := time.Now(); time.Since(began) < restingProbes*slowly.took; time.Sleep(100 * time.Millisecond) {
 			d.join(d.writer, &Join{Replace: Nobody}, true)
 			d.want(d.tick(), doNothing)
 		}
-		d.want(d.tick(), doLook)
+		d.want(d.tick(), doProbe)
 	})
 }

@@ -43,10 +43,10 @@ type tenure struct {
 	takes   map[seat]*Take // for the next claim
 
 	began, lastOffer, lastProgress time.Time
-	// No writer is blamed before patientUntil, since this broker has been held up itself.
-	patientUntil time.Time
-	slowCuts     []time.Time // the recent ones
-	awaitingEra  bool
+	// No writer is blamed before graceUntil, since this broker has been held up itself.
+	graceUntil  time.Time
+	slowCuts    []time.Time // the recent ones
+	awaitingEra bool
 	// stallingSince is zero unless this broker stalls beside one of its writers.
 	stallingSince time.Time
 
@@ -84,7 +84,7 @@ func newTenure(running context.Context, b *band, era cluster.Era, stored *lane.B
 		firstTerm: opener.Position, opener: opener, committed: opener,
 		history: newHistory(stored), offers: map[string]*offer{},
 		began: time.Now(), lastOffer: time.Now(), lastProgress: time.Now(),
-		gap: gap{lastKnock: opener.Revision}, // earlier ones were for another sequencer
+		gap: gap{lastPauseRequest: opener.Revision}, // earlier ones were for another sequencer
 	}
 	t.spawn = func(task func(context.Context) func()) {
 		b.s.tasks.Go(func() { t.post(task(ctx)) })
@@ -143,6 +143,8 @@ func (t *tenure) advance() {
 	if t.firstTerm == lastTerm {
 		return
 	}
+	// The order lets an offer go as far as it can in one pass: a cut clears the way,
+	// then come claims, their storing, and the commit.
 	steps := [...]func(*tenure){
 		(*tenure).handOverIfStalling, (*tenure).considerHandover, (*tenure).dismissStale, (*tenure).cutIfHeldUp, (*tenure).claimWaiting,
 		(*tenure).storeLateClaims, (*tenure).startOverIfRevoked, (*tenure).sendReady, (*tenure).reportStalls,

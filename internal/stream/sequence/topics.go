@@ -1,6 +1,6 @@
 package sequence
 
-// A restore could not tell whose events a claim has, unless the transcript has their topic. So a new slot gets no claim until then.
+// A restore could not tell whose events a claim has, unless the catalog log has their topic. So a new slot gets no claim until then.
 
 import (
 	"context"
@@ -16,9 +16,9 @@ func (t *tenure) prepareTopics(l *laneState, slots lane.SlotSet) bool {
 	if slots&^l.recorded == 0 {
 		return true
 	}
-	topics, transcript := t.s.cfg.Topics.Current(), t.s.cfg.Transcript
+	topics, catalogLog := t.s.cfg.Topics.Current(), t.s.cfg.CatalogLog
 	for _, tenant := range topics.Tenants(l.id) {
-		if transcript == nil || transcript.HasTopic(lastChange(topics, tenant)) {
+		if catalogLog == nil || catalogLog.HasTopic(lastChange(topics, tenant)) {
 			l.recorded |= tenant.Slots()
 		}
 	}
@@ -36,7 +36,7 @@ func (t *tenure) prepareTopics(l *laneState, slots lane.SlotSet) bool {
 	t.spawn(func(ctx context.Context) func() {
 		recorded, err := t.s.awaitTopics(ctx, l.id)
 		if err != nil && ctx.Err() == nil {
-			t.s.warn("the transcript lacks a new topic; refusing its batches", "lane", l.id, "error", err)
+			t.s.warn("the catalog log lacks a new topic; refusing its batches", "lane", l.id, "error", err)
 		}
 		if slots&^recorded != 0 {
 			_ = backoff.Sleep(ctx, maxRetry)
@@ -52,7 +52,7 @@ func (t *tenure) prepareTopics(l *laneState, slots lane.SlotSet) bool {
 	return false
 }
 
-// awaitTopics returns the slots of a lane whose topics the transcript has.
+// awaitTopics returns the slots of a lane whose topics the catalog log has.
 func (s *Sequencer) awaitTopics(ctx context.Context, id lane.ID) (recorded lane.SlotSet, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -62,8 +62,8 @@ func (s *Sequencer) awaitTopics(ctx context.Context, id lane.ID) (recorded lane.
 	}
 	topics := s.cfg.Topics.Current()
 	for _, tenant := range topics.Tenants(id) {
-		if s.cfg.Transcript != nil {
-			if err := s.cfg.Transcript.AwaitTopic(ctx, lastChange(topics, tenant)); err != nil {
+		if s.cfg.CatalogLog != nil {
+			if err := s.cfg.CatalogLog.AwaitTopic(ctx, lastChange(topics, tenant)); err != nil {
 				return recorded, err
 			}
 		}

@@ -26,8 +26,8 @@ func FollowsStarts(t *topic.Topic) bool {
 // table.retention.ms, in an edit that began at root. It also drops a chain's first
 // files if DeleteRecords has passed all their rows. It returns the files.
 //
-// now must not be ahead of the true time. The zero Time expires nothing.
-func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, t *topic.Topic, root *index.Root, now time.Time) (dropped []*index.Node, err error) {
+// now must not be ahead of the true time. The zero Time expires nothing. A file that is due stays unless mayGo.
+func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, t *topic.Topic, root *index.Root, now time.Time, mayGo func(*index.Node) bool) (dropped []*index.Node, err error) {
 	leftStream := olderThan(now, t.Config.Retention())
 	leftTable := olderThan(now, t.Config.TableRetention())
 	var starts index.Offsets
@@ -36,7 +36,10 @@ func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, t *topic
 			return nil, err
 		}
 	}
-	gone := func(n *index.Node) bool { return leftTable != nil && leftTable(n) || n.AllBelow(starts) }
+	gone := func(n *index.Node) bool {
+		isDue := leftTable != nil && leftTable(n) || n.AllBelow(starts)
+		return isDue && mayGo(n)
+	}
 
 	if leftStream != nil {
 		for _, band := range root.Bands() {

@@ -31,10 +31,10 @@ type Producers struct {
 
 // Run works until ctx ends.
 func (p Producers) Run(ctx context.Context) {
-	var patience catalog.Patience
+	var streak catalog.FailureStreak
 	for backoff.Sleep(ctx, min(max(p.Grace, minProducersPause), maxProducersPause)) == nil {
 		if past := p.Past(); p.Mine() && !past.IsZero() {
-			if err := p.Forget(ctx, past); patience.Exhausted(err) && ctx.Err() == nil {
+			if err := p.Forget(ctx, past); streak.Persists(err) && ctx.Err() == nil {
 				p.Logger.Warn("cannot forget the producers of quiet lanes; will try again", "error", err)
 			}
 		}

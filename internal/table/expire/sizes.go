@@ -46,8 +46,8 @@ const (
 type Merges interface {
 	// Stretches divides all of a chain's files into those that may yet become one.
 	Stretches(t *topic.Topic, band index.Band, files []*index.Node) [][]*index.Node
-	// Hurry has each stretch merged soon. It is a hint.
-	Hurry(id topic.ID, band index.Band)
+	// Expedite has each stretch merged soon. It is a hint.
+	Expedite(id topic.ID, band index.Band)
 }
 
 // SizesConfig is what Sizes needs.
@@ -93,10 +93,10 @@ func NewSizes(cfg SizesConfig) *Sizes {
 
 // Run works until ctx ends.
 func (s *Sizes) Run(ctx context.Context) {
-	var patience catalog.Patience
+	var streak catalog.FailureStreak
 	for backoff.Sleep(ctx, min(max(s.Grace/4, minSizesPause), maxSizesPause)) == nil {
 		err := s.Apply(ctx)
-		if patience.Exhausted(err) && ctx.Err() == nil {
+		if streak.Persists(err) && ctx.Err() == nil {
 			s.Logger.Warn("cannot apply retention.bytes; will try again", "error", err)
 		}
 	}
@@ -138,7 +138,7 @@ func (s *Sizes) applyTo(ctx context.Context, t *topic.Topic, fitted map[sizedCha
 			}
 		}
 		if !fits {
-			s.Merges.Hurry(t.ID, band)
+			s.Merges.Expedite(t.ID, band)
 		}
 		fitted[chain] = fits
 	}

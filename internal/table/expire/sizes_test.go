@@ -74,7 +74,7 @@ func startAfterApplyingSizes(t *testing.T, meanwhile topic.Config) record.Offset
 // oneStretch stands for a merger that will join all of a chain's files, some day.
 type oneStretch struct{}
 
-func (oneStretch) Hurry(topic.ID, index.Band) {}
+func (oneStretch) Expedite(topic.ID, index.Band) {}
 
 func (oneStretch) Stretches(_ *topic.Topic, _ index.Band, files []*index.Node) [][]*index.Node {
 	return [][]*index.Node{files}

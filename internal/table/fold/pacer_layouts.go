@@ -21,8 +21,8 @@ const (
 // A layout that is refused for its size is slow in every round. Only speed depends on this.
 type slowLayouts map[topic.ID]time.Time
 
-// doubts reports whether t's layout may be slow: it was, or t has none yet.
-func (s slowLayouts) doubts(t *table) bool {
+// mayBeSlow reports whether t's layout may be slow: it was, or t has none yet.
+func (s slowLayouts) mayBeSlow(t *table) bool {
 	_, was := s[t.ID]
 	return was || t.state.LayoutRevision == 0
 }

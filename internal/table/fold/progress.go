@@ -14,6 +14,8 @@ const (
 	overdueRatio = 2
 	// A round that takes urgentAfter more than Late leaves its tables ten seconds behind.
 	urgentAfter = 2 * time.Second
+	// stalledAfter is longer than a batch takes on a machine that is merely full.
+	stalledAfter = 3 * Period
 	// usualWeight is how many rounds the usual time remembers, roughly.
 	usualWeight = 4
 )
@@ -70,6 +72,7 @@ const (
 	Delayed          // a round has gone for Late without a file
 	Overdue          // so that another compactor had better do it
 	Urgent           // and its tables are late already
+	Stalled          // and it has made no file for stalledAfter
 )
 
 // Lateness judges the band's rounds.
@@ -94,6 +97,8 @@ func (l *loop) lateness() Lateness {
 		longest = max(longest, time.Since(l.began))
 	}
 	switch {
+	case overdue && l.isLate() && time.Since(l.since) > stalledAfter:
+		return Stalled
 	case overdue && longest > l.limit+urgentAfter:
 		return Urgent
 	case overdue:

@@ -13,7 +13,7 @@ import (
 // A clock advances the generation, at most once a cluster.Tick.
 //
 // It ends a generation only after it has itself known of it for a whole Tick, by
-// a compare-and-swap. So duplicates cannot hurry it, no time of day enters into
+// a compare-and-swap. So duplicates cannot speed it up, no time of day enters into
 // it, and a restart loses one Tick rather than a grace period.
 type clock struct {
 	cluster *cluster.Cluster

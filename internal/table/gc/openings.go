@@ -1,7 +1,7 @@
 package gc
 
 // A term's last claims have no later one in their term to say that they were committed. The next term's
-// first claim says so, and a restore without images has nothing else to go by. So that claim's segment
+// first claim says so, and a restore without log objects has nothing else to go by. So that claim's segment
 // stays for as long as its band has earlier events that a table lacks. See journal/witnesses.md.
 
 import (

@@ -42,8 +42,8 @@ func (a Share) overlaps(some []Share) bool {
 	})
 }
 
-// shareOfSentence returns the one that a sentence's objects are in.
-func shareOfSentence(name string) Share {
+// shareOfDeleteList returns the one that a delete list's objects are in.
+func shareOfDeleteList(name string) Share {
 	folder, _ := path.Split(strings.TrimPrefix(name, Folder))
 	return Share(strings.TrimSuffix(folder, "/"))
 }

@@ -52,7 +52,7 @@ func TestASweeperDeletesTheOrphansOfItsSharesAndTouchesNothingElse(t *testing.T)
 	w.expect(false, snapshot.Folder(deleted.ID), gc.Folder)
 }
 
-func TestSentencesAreCarriedOutWhenTheSharesHaveChanged(t *testing.T) {
+func TestDeleteListsAreCarriedOutWhenTheSharesHaveChanged(t *testing.T) {
 	for _, tables := range [][2]int{{1, 5000}, {5000, 1}, {5000, 50_000}} {
 		w := newWorld(t, grace)
 		x := w.Create("x", 1)

@@ -351,8 +351,8 @@ func TestNothingGoesOnTheWordOfADamagedListOrManifest(t *testing.T) {
 				t.Fatalf("byte %d of %s: %v", at, name, err)
 			}
 		}
-		if sentences := w.Store.Objects(gc.Folder); len(sentences) > 0 {
-			t.Errorf("with a damaged %s, the sweep means to delete something: %v", suffix, sentences)
+		if deleteLists := w.Store.Objects(gc.Folder); len(deleteLists) > 0 {
+			t.Errorf("with a damaged %s, the sweep means to delete something: %v", suffix, deleteLists)
 		}
 	}
 }
@@ -363,7 +363,7 @@ func TestNothingGoesIfTheCatalogIsNotTheBuckets(t *testing.T) {
 	x, deleted := w.Create("x", 2), w.Create("deleted", 20)
 	w.Produce(deleted)
 	segment, _ := w.Upload(x)
-	sentenced := w.orphan(x)
+	scheduled := w.orphan(x)
 	w.Pass(1)
 	w.Must(gc.New(w.cfg).SweepTables(t.Context()))
 	later := w.orphan(x)
@@ -383,7 +383,7 @@ func TestNothingGoesIfTheCatalogIsNotTheBuckets(t *testing.T) {
 	if after := w.Store.Objects(""); !slices.Equal(before, after) {
 		t.Errorf("the bucket went from %v to %v", before, after)
 	}
-	w.expect(true, segment, sentenced, later)
+	w.expect(true, segment, scheduled, later)
 	if err := gc.New(w.cfg).Run(t.Context()); !errors.Is(err, cluster.ErrMismatch) {
 		t.Errorf("Run returned %v", err)
 	}

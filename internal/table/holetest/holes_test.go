@@ -199,7 +199,7 @@ func TestARepairKeepsTheHolesThatATableHas(t *testing.T) {
 	anyScenes(t, 30, streamSteps, func(s *scene) {
 		config := repair.Config{Catalog: s.Catalog, Store: s.Store, Bucket: tabletest.Bucket, AcceptLoss: true}
 		report, err := repair.Run(s.ctx, config)
-		if err != nil || report.Violations+len(report.Mended)+len(report.Lost) > 0 {
+		if err != nil || report.Violations+len(report.Repaired)+len(report.Lost) > 0 {
 			s.t.Fatalf("a repair of a sound table gives %+v, %v", report, err)
 		}
 

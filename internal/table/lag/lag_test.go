@@ -65,9 +65,9 @@ func TestOldestIsTheFirstEventThatEachTableLacks(t *testing.T) {
 func TestMonitorNamesLateTablesOnlyWhileItIsItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := tabletest.New(t, time.Hour)
-		patient, err := w.Topics.Create(t.Context(), topic.Spec{Name: "patient", Partitions: 1, Config: topic.Config{topic.TableLagMs: "900000"}})
+		relaxed, err := w.Topics.Create(t.Context(), topic.Spec{Name: "relaxed", Partitions: 1, Config: topic.Config{topic.TableLagMs: "900000"}})
 		w.Must(err)
-		w.Produce(patient, w.Create("stuck", 1))
+		w.Produce(relaxed, w.Create("stuck", 1))
 		w.Create("empty", 1)
 		start := time.Now()
 		m := NewMonitor(Config{

@@ -2,158 +2,208 @@ package latest
 
 // Remembering what the table cannot tell again.
 //
-// Within a partition, an event leaves no sooner than the earlier ones of its key. Across partitions it may, and the
-// history then shows an older row as the last. So once a key has changed partitions, a floor is kept beside the extracts.
+// An event that expires, or a tombstone that compaction removes, takes its key's earlier rows with it. Within a
+// partition the table sees to that. Those in other partitions stay in the table, so a floor lists them as buried.
+//
+// Invariants:
+//
+//   - A floor has all that was buried by the time of its root.
+//   - Rows leave only from files that a floor's root has: see index.Clearance. So whatever
+//     has left since is in those files, which are kept for the grace period.
+//   - The table's root names a floor, so the loss of all floors is not taken for a fresh start.
+//
+// Where one of these fails, so do loads. Nothing is guessed.
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
-	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// floorPatience is how long a rebuild waits for the next of the events that its floor has seen. After that they count as lost.
-const floorPatience = time.Minute
-
 var (
 	floorFormat = envelope.Format{Tag: "LF", Version: 1}
 
-	errFloorLost = errors.New("its record of deleted rows is lost or damaged")
+	errCannotTell = errors.New("it cannot tell whether events that have left the table deleted or replaced rows in other partitions")
 )
 
-// A floor says which rows were the last of their keys, of all those before Ends. It has no keys, so no erasure concerns it.
+func cannotTell(why string) error {
+	return fmt.Errorf("%w: %s. To start again from the rows that the table has now, switch table.latest off and on", errCannotTell, why)
+}
+
+// A floor has no keys, so no erasure concerns it. It does not change once it is shared.
 type floor struct {
-	Ends    index.Offsets `json:"ends"`
-	Current erasure.Set   `json:"current"`
+	name string
+
+	// Moved says that a key has been in two partitions, or may have. Until then nothing can be buried, and there is no Root.
+	Moved  bool        `json:"moved,omitempty"`
+	Root   []byte      `json:"root,omitempty"`
+	Buried erasure.Set `json:"buried,omitempty"`
+	// Events before Settled have nothing more to bury. A restore can bring them back, in files that have been swept.
+	Settled index.Offsets `json:"settled,omitempty"`
+	// Left counts, for each partition, the offsets that had expired or been compacted away.
+	Left index.Offsets `json:"left,omitempty"`
+	// Lapsed is set once rows may leave without a clearance, and says why they did.
+	Lapsed string `json:"lapsed,omitempty"`
 }
 
-// A burial is what a rebuild needs to leave out the rows whose successors have left the table.
-type burial struct {
-	floor
-	leftMs int64 // no event that has expired or been compacted away was committed later
+// A floor's name begins with its term and its serial number, so a later one sorts after it.
+const (
+	rankFormat = "%016x-%016x-"
+	rankLength = 34
+)
+
+func rankOf(name string) string { return name[:min(len(name), rankLength)] }
+
+func (v *view) isBuried(row spot) bool {
+	return v.floor != nil && v.floor.Buried.Has(row.partition(), row.offset)
 }
 
-// takes is false for a row later than leftMs. Only an erasure or a loss can have uncovered that, and then it is the last again.
-func (b *burial) takes(row spot) bool {
-	return row.commitMs() <= b.leftMs && row.offset < b.Ends.At(row.partition()) && !b.Current.Has(row.partition(), row.offset)
-}
-
-// awaits reports whether a rebuild must wait. A floor is made from proposals too, and a restore sets the table back.
-func (v *view) awaits(b *burial) bool {
-	var missing record.Offset
-	for id, end := range b.Ends {
-		missing += max(end-v.keys.end(int32(id)), 0)
+// followFloor is for when somebody else has changed the topic's key, or it is lost.
+func (v *view) followFloor() {
+	if v.floor != nil && v.floor.name != v.stored.Floor {
+		v.stopAdvance()
+		v.floor = nil
 	}
-	if v.awaitedSince.IsZero() || missing < v.awaited {
-		v.awaitedSince = time.Now()
+	if v.stored.Floor < v.clearance.Load().Floor {
+		v.clearance.Store(new(index.Clearance))
 	}
-	v.awaited = missing
-	return missing > 0 && time.Since(v.awaitedSince) <= floorPatience
 }
 
-// planBurial returns nil if no key has changed partitions.
-func (v *view) planBurial(ctx context.Context) (*burial, error) {
-	object := v.stored.Floor
-	if object == "" { // the topic's key may have been lost
-		for listed, err := range v.Store.List(ctx, index.FloorFolder(v.topic)) {
-			if err != nil {
-				return nil, err
-			}
-			if listed.Size > 0 {
-				object = listed.Name
-			}
+// findFloor returns the name of this term's newest, which may be lost. It is empty if there has been none.
+func (v *view) findFloor(ctx context.Context) (string, error) {
+	name := v.stored.Floor
+	if name != "" {
+		return name, nil
+	}
+	name = v.table.Root.Floor
+	if t := v.Topics.Current().ByID(v.topic); name == "" && (t == nil || t.Partitions == 1) {
+		return "", nil
+	}
+	folder := index.FloorFolder(v.topic)
+	for listed, err := range v.Store.List(ctx, folder) {
+		if err != nil {
+			return "", err
+		}
+		// One of the same rank as the root's was written by a view that then failed to publish it.
+		if other := listed.Name[len(folder):]; listed.Size > 0 && rankOf(other) > rankOf(name) {
+			name = other
 		}
 	}
-	if object == "" {
-		return nil, nil
+	if name < fmt.Sprintf(rankFormat, v.term, 0) {
+		return "", nil
 	}
-	leftMs, err := v.leftMs(ctx)
-	if err != nil || leftMs == 0 {
-		return new(burial), err
-	}
-	f, err := v.readFloor(ctx, object)
-	// One that nothing names may just have been swept.
-	if damage.Is(err) && (v.stored.Floor != "" || !errors.Is(err, objstore.ErrNotFound)) {
-		return nil, fmt.Errorf("%w, and the history may show them (%s). To accept that, switch table.latest off until %s is empty",
-			errFloorLost, object, index.ExtractFolder(v.topic))
-	}
-	return &burial{f, leftMs}, err
+	return name, nil
 }
 
-// leftMs returns a burial's, which is zero if nothing has left.
-func (v *view) leftMs(ctx context.Context) (ms int64, _ error) {
-	extents, err := v.extents(ctx)
-	if err != nil {
-		return 0, err
+// openFloor reads the floor, unless it knows it. It fails if rows have left that the floor cannot account for.
+func (v *view) openFloor(ctx context.Context) error {
+	if v.clearance.Load().All { // latest may be about to catch up
+		v.clearance.Store(new(index.Clearance))
 	}
-	for _, e := range extents {
-		if e.first > 0 && e.first == e.end {
-			return math.MaxInt64, nil // nothing is left that would tell
+	if v.floor == nil {
+		name, err := v.findFloor(ctx)
+		if err != nil || name == "" {
+			return err
 		}
-	}
-	files, err := v.files(ctx, func(n *index.Node) bool {
-		return slices.ContainsFunc(n.Runs, func(run index.Run) bool {
-			e := extents[run.Partition]
-			return run.Holes.Of(hole.Compacted) > 0 || e != nil && e.first > 0 && run.First == e.first
-		})
-	})
-	for _, file := range files {
-		ms = max(ms, file.MaxCommit)
-	}
-	return ms, err
-}
-
-func (v *view) readFloor(ctx context.Context, object string) (f floor, _ error) {
-	data, err := v.Store.Get(ctx, object, objstore.Whole)
-	if err == nil {
-		err = floorFormat.Unmarshal(data, &f)
-	}
-	return f, err
-}
-
-// writeFloor uploads the floor of the keys as they are, and notes it in next.
-func (v *view) writeFloor(ctx context.Context, next *index.Latest) error {
-	var data []byte
-	err := v.compute(ctx, func() error {
-		offsets := make([][]record.Offset, len(next.Ends))
-		for _, row := range v.keys.current {
-			offsets[row.partition()] = append(offsets[row.partition()], row.offset)
+		f, err := v.readFloor(ctx, name)
+		// One that nothing names may just have been swept.
+		justSwept := errors.Is(err, objstore.ErrNotFound) && name != v.stored.Floor && name != v.table.Root.Floor
+		if damage.Is(err) && !justSwept {
+			return v.replaceLostFloor(ctx, name)
 		}
-		f := floor{Ends: next.Ends}
-		for id, some := range offsets {
-			slices.Sort(some)
-			for _, offset := range some {
-				f.Current = f.Current.Append(erasure.Range{Partition: int32(id), First: offset, End: offset + 1})
-			}
+		if err != nil {
+			return err
 		}
-		data = floorFormat.Marshal(f)
+		v.floor = f
+		// A rebuild cannot read a swept file, and must not keep it from expiring.
+		v.grant(nil)
+	}
+	if v.floor.Lapsed == "" {
 		return nil
-	})
-	if err != nil {
+	}
+	left, err := v.left(ctx, v.table.Root)
+	if err == nil && hasRisen(v.floor.Left, left) {
+		return cannotTell(v.floor.Lapsed)
+	}
+	return err
+}
+
+// replaceLostFloor writes an empty one. It fails unless that is all that the lost one can have been.
+func (v *view) replaceLostFloor(ctx context.Context, name string) error {
+	var f floor
+	if neverMoved := len(v.stored.Folded) > 0 && !v.stored.Moved; !neverMoved {
+		f.Lapsed = "its record of them was lost or damaged"
+	}
+	if err := v.publishFloor(ctx, name, f); err != nil {
 		return err
 	}
-	// The newest is listed last. Only generations go on rising through a restore.
-	next.Floor = fmt.Sprintf("%s%08x-%016x-%s", index.FloorFolder(v.topic), uint32(v.Cluster.Generation()), uint64(v.revision), v.Cluster.NewName())
-	next.FloorIsDue = false
-	return v.Store.Put(ctx, next.Floor, data)
+	return v.openFloor(ctx)
 }
 
-// auditFloor has one that is lost written again, while the extracts can still tell it.
+func (v *view) readFloor(ctx context.Context, name string) (*floor, error) {
+	data, err := v.Store.Get(ctx, index.FloorFolder(v.topic)+name, objstore.Whole)
+	if err != nil {
+		return nil, err
+	}
+	f := &floor{name: name}
+	return f, floorFormat.Unmarshal(data, f)
+}
+
+// publishFloor has f follow the one with some name, which is empty for a term's first.
+func (v *view) publishFloor(ctx context.Context, after string, f floor) error {
+	term, serial := v.term, int64(0)
+	if after != "" {
+		// Its term is later than the topic's if a restore has set that back.
+		if _, err := fmt.Sscanf(after, rankFormat, &term, &serial); err != nil {
+			return fmt.Errorf("the name of floor %s: %w", after, err)
+		}
+	}
+	generation := v.Cluster.Generation()
+	f.name = fmt.Sprintf(rankFormat, term, serial+1) + v.Cluster.NewName()
+	if err := v.Store.Put(ctx, index.FloorFolder(v.topic)+f.name, floorFormat.Marshal(f)); err != nil {
+		return err
+	}
+	next := *v.stored
+	next.Floor = f.name
+	next.Moved = next.Moved || f.Moved
+	if err := v.publish(ctx, next, generation); err != nil {
+		return err
+	}
+	v.floor = &f
+	return nil
+}
+
+// lapse lets retention and compaction go on while latest is not kept up, and has the floor say so.
+func (v *view) lapse(ctx context.Context) error {
+	v.stopAdvance()
+	if v.floor != nil && v.floor.Lapsed == "" {
+		lapsed := *v.floor
+		lapsed.Lapsed = "they left while it could not read them"
+		if !lapsed.Moved { // what has left so far has buried nothing
+			var err error
+			if lapsed.Left, err = v.left(ctx, v.table.Root); err != nil {
+				return err
+			}
+		}
+		if err := v.publishFloor(ctx, lapsed.name, lapsed); err != nil {
+			return err
+		}
+	}
+	v.clearance.Store(&index.Clearance{Floor: v.stored.Floor, All: true})
+	return nil
+}
+
+// auditFloor writes one that is lost again, from memory.
 func (v *view) auditFloor(ctx context.Context) error {
-	_, err := v.readFloor(ctx, v.stored.Floor)
+	_, err := v.readFloor(ctx, v.floor.name)
 	if damage.Is(err) {
-		v.keys.crossed = true
-		return nil
+		return v.publishFloor(ctx, v.floor.name, *v.floor)
 	}
 	return err
 }

@@ -13,21 +13,26 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
-// expect takes all rows of latest, such as "a=1", in order.
-func (w *world) expect(after string, want ...string) {
-	w.t.Helper()
-	var got []string
+// shown returns all rows of latest, such as "a=1", in order.
+func (w *world) shown() (got []string) {
 	for _, file := range w.files() {
 		w.survey(file.Object, func(e *tablefile.Event) {
 			got = append(got, fmt.Sprintf("%s=%s", e.Key, strings.TrimSuffix(strings.TrimPrefix(string(e.Value), `{"f0":`), "}")))
 		})
 	}
-	if slices.Sort(got); !slices.Equal(got, want) {
+	slices.Sort(got)
+	return got
+}
+
+func (w *world) expect(after string, want ...string) {
+	w.t.Helper()
+	if got := w.shown(); !slices.Equal(got, want) {
 		w.t.Fatalf("after %s, latest has %v, want %v", after, got, want)
 	}
 }
@@ -60,16 +65,7 @@ func (w *world) orphan() (stop func()) {
 	w.produce(0)
 	w.expect("the tombstone", "expired=2", "stays=1")
 	w.drop(hole.Compacted, func(e *tablefile.Event) bool { return e.Key != nil && e.Value == nil })
-	starts := map[int32]record.Offset{}
-	for _, chain := range must(w.pages.Chains(w.t.Context(), w.Table(w.x).Root)) {
-		for i := range chain.Ends {
-			if chain.FirstPartition > 0 {
-				starts[chain.FirstPartition+int32(i)] = 4
-			}
-		}
-	}
-	deleter := expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: w.pages}
-	must(deleter.DeleteRecords(w.t.Context(), w.x.ID, starts))
+	w.deleteFarRecords(4)
 	time.Sleep(time.Minute)
 	w.expect("the expiry", "stays=1")
 	if history := w.replay(); len(history) != 3 {
@@ -140,67 +136,242 @@ func TestARowThatIsLaterThanAllThatHasLeftTakesThePlaceOfAnErasedOneForGood(t *t
 	})
 }
 
-func TestARebuildWaitsForTheEventsThatItsFloorHasSeen(t *testing.T) {
-	play(t, 1, far+1, func(w *world) {
-		stop := w.orphan()
-		stop()
-		w.keeper.Store(nil)
-		// As if the proposal of a later row had been read, and then dropped.
-		ahead := floor{Ends: slices.Clone(w.stored().Ends)}
-		ahead.Ends[far]++
-		w.Must(w.Store.Put(w.t.Context(), index.FloorFolder(w.x.ID)+"z", floorFormat.Marshal(ahead)))
-		w.loseKey()
-		w.start(w.Catalog, w.Store, 1<<20)
-		if _, err := w.loader.Latest(w.t.Context(), w.x.ID); err == nil {
-			w.t.Error("it answers without the key that stays")
-		}
-		w.put(far, "stays", 2)
-		w.produce(0)
-		w.expect("the later row", "stays=2")
-	})
+// expectFailure takes the way out that the message gives, after which latest is what the table has.
+func (w *world) expectFailure(cause string) {
+	w.t.Helper()
+	_, err := w.loader.Latest(w.t.Context(), w.x.ID)
+	if says := fmt.Sprint(err); !strings.Contains(says, cause) || !strings.Contains(says, "switch table.latest off and on") || len(w.stored().Extracts) > 0 {
+		w.t.Fatalf("the load says %v, and the extracts are %v", err, w.stored().Extracts)
+	}
+	w.set(topic.TableLatest, "false")
+	w.set(topic.TableLatest, "true")
+	w.check("a new start")
+	w.loseKey()
+	w.check("a rebuild after that")
 }
 
-func TestARebuildWaitsForAsLongAsTheEventsOfItsFloorKeepComing(t *testing.T) {
-	play(t, 1, far+1, func(w *world) {
-		stop := w.orphan()
-		stop()
-		w.keeper.Store(nil)
-		// As if a restore had set the table back by three events.
-		ahead := floor{Ends: slices.Clone(w.stored().Ends)}
-		ahead.Ends[far] += 3
-		w.Must(w.Store.Put(w.t.Context(), index.FloorFolder(w.x.ID)+"z", floorFormat.Marshal(ahead)))
-		w.loseKey()
-		w.start(w.Catalog, w.Store, 1<<20)
-		for n := range 2 {
-			time.Sleep(floorPatience * 2 / 3)
-			w.put(far, "other", n)
-			w.produce(0)
+func (w *world) loseFloors() {
+	for _, object := range w.Store.Objects(index.FloorFolder(w.x.ID)) {
+		w.Must(w.Store.Delete(w.t.Context(), object.Name))
+	}
+}
+
+// deleteFarRecords has all partitions but the first band's lose their first offsets.
+func (w *world) deleteFarRecords(start record.Offset) {
+	starts := map[int32]record.Offset{}
+	for _, chain := range must(w.pages.Chains(w.t.Context(), w.Table(w.x).Root)) {
+		for i := range chain.Ends {
+			if chain.FirstPartition > 0 {
+				starts[chain.FirstPartition+int32(i)] = start
+			}
 		}
-		if _, err := w.loader.Latest(w.t.Context(), w.x.ID); err == nil {
-			w.t.Error("it answers without the key that stays")
-		}
-	})
+	}
+	deleter := expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: w.pages}
+	must(deleter.DeleteRecords(w.t.Context(), w.x.ID, starts))
+}
+
+func (w *world) hasTombstone() bool {
+	return slices.ContainsFunc(w.events(), isTombstone)
+}
+
+func isTombstone(e tablefile.Event) bool { return e.Key != nil && e.Value == nil }
+
+func (w *world) removeTombstones() {
+	w.drop(hole.Compacted, func(e *tablefile.Event) bool { return isTombstone(*e) })
 }
 
 func TestADeletedKeyStaysAwayThoughTheFloorIsLostWithItsKey(t *testing.T) {
 	play(t, 1, far+1, func(w *world) {
 		stop := w.orphan()
 		stop()
-		for _, object := range w.Store.Objects(index.FloorFolder(w.x.ID)) {
-			w.Must(w.Store.Delete(w.t.Context(), object.Name))
-		}
+		w.loseFloors()
 		w.loseKey()
 		w.start(w.Catalog, w.Store, 1<<20)
 		time.Sleep(time.Minute)
-		var verdict error
-		for _, file := range w.files() {
-			w.survey(file.Object, func(e *tablefile.Event) {
-				if string(e.Key) == "deleted" {
-					verdict = fmt.Errorf("latest has the deleted key again, with %s", e.Value)
+		w.expectFailure("lost or damaged")
+	})
+}
+
+func TestLoadsResumeByThemselvesAfterAllFloorsAreLost(t *testing.T) {
+	tier.Slow(t)
+	play(t, 1, far+1, func(w *world) {
+		w.orphan()()
+		w.loseFloors()
+		w.loseKey()
+		w.start(w.Catalog, w.Store, 1<<20)
+		time.Sleep(2 * time.Minute)
+		_, err := w.loader.Latest(w.t.Context(), w.x.ID)
+		knownbug.Shows(w.t, err)
+	})
+}
+
+func TestATombstoneDoesNotLeaveBeforeLatestHasReadIt(t *testing.T) {
+	for name, remove := range map[string]func(*world){
+		"compaction": (*world).removeTombstones,
+		"expiry":     func(w *world) { w.deleteFarRecords(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, far+1, func(w *world) {
+				stop := w.start(w.Catalog, w.Store, 1<<20)
+				w.put(0, "deleted", 1)
+				w.put(0, "stays", 1)
+				w.produce(0)
+				w.expect("the start", "deleted=1", "stays=1")
+				stop()
+				w.keeper.Store(nil)
+
+				w.writeTo(far, "deleted", nil)
+				w.produce(0)
+				remove(w)
+				time.Sleep(time.Minute)
+				w.start(w.Catalog, w.Store, 1<<20)
+				w.expect("the restart", "stays=1")
+
+				remove(w)
+				time.Sleep(time.Minute)
+				if w.hasTombstone() {
+					w.t.Error("the tombstone never leaves")
 				}
+				w.loseKey()
+				w.expect("the rebuild", "stays=1")
 			})
+		})
+	}
+}
+
+func TestATombstoneDoesNotLeaveBeforeTheTableHasTheEarlierRowsOfALateBand(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, "deleted", 1)
+		w.put(0, "stays", 1)
+		w.writeTo(far, "deleted", nil)
+		w.proposeOnly(index.BandOf(w.x.Shares()[len(w.x.Shares())-1].Lane))
+		w.deleteFarRecords(3)
+		time.Sleep(5 * time.Minute)
+
+		w.produce(0)
+		time.Sleep(time.Minute)
+		if w.hasTombstone() {
+			w.t.Error("the tombstone never leaves")
 		}
-		knownbug.Shows(w.t, verdict)
+		w.loseKey()
+		w.expect("the rebuild", "stays=1")
+	})
+}
+
+// Compaction dates a file by the hour of the rows that are left in it.
+func TestATombstoneFromALaterHourThanItsFilesOtherRowsTakesItsKeyWithIt(t *testing.T) {
+	tier.Slow(t)
+	play(t, 1, far+1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.put(far, "stays", 1)
+		w.produce(0)
+		time.Sleep(time.Hour)
+		w.put(0, "deleted", 1)
+		w.writeTo(far, "deleted", nil)
+		w.produce(0)
+		w.expect("the start", "stays=1")
+		merged := w.mergeFarFiles()
+		w.drop(hole.Compacted, func(e *tablefile.Event) bool { return e.Partition >= merged && e.Offset > 0 })
+		w.loseKey()
+		w.expect("the rebuild", "stays=1")
+	})
+}
+
+// mergeFarFiles makes one file of the last band's, and returns that band's first partition.
+func (w *world) mergeFarFiles() int32 {
+	ctx, table := w.t.Context(), w.Table(w.x)
+	band := slices.Max(table.Root.Bands())
+	p := &index.Proposal{Band: band, Object: index.FileName(w.x.ID, w.Cluster.NewName())}
+	var parts []written
+	for file, err := range w.pages.Walk(ctx, table.Root, band, func(*index.Node) bool { return true }) {
+		var whole piece
+		w.Must(whole.open(must(w.Store.Get(ctx, must(file, err).Object, objstore.Whole))))
+		parts = append(parts, written{footer: whole.footer, data: whole.data})
+		p.Replaces = append(p.Replaces, file.Object)
+	}
+	merged := must(join(table.Layout, parts))
+	p.Info = merged.info
+	w.Must(w.Store.Put(ctx, p.Object, merged.file))
+	w.Must(index.Propose(ctx, w.Cluster, w.Topics, []index.Offer{{Topic: w.x.ID, Proposal: p}}))
+	w.awaitCommit()
+	return p.Info.Runs[0].Partition
+}
+
+func TestARowThatIsOlderThanWhatHasLeftTakesThePlaceOfAnErasedOne(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, "deleted", 1)
+		w.put(0, "moved", 1)
+		w.put(far, "moved", 2)
+		w.writeTo(far, "deleted", nil)
+		w.produce(0)
+		w.removeTombstones()
+		w.eraseRow("moved", 2)
+		w.expect("the erasure", "moved=1")
+	})
+}
+
+// The tombstone is forgotten before the key is written again, so no key is seen to move.
+func TestARowThatExpiresTakesWithItARowThatWasDeletedLongBeforeInAnotherPartition(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, "deleted", 1)
+		w.writeTo(0, "deleted", nil)
+		w.produce(0)
+		time.Sleep(2 * tombstoneLife)
+		w.put(0, "stays", 1)
+		w.produce(0)
+		w.expect("the tombstone", "stays=1")
+		w.put(far, "deleted", 2)
+		w.produce(0)
+		w.expect("the new row", "deleted=2", "stays=1")
+		w.deleteFarRecords(4)
+		time.Sleep(time.Minute)
+		w.expect("the expiry", "stays=1")
+
+		w.erase(false, func(e *tablefile.Event) bool { return isTombstone(*e) })
+		w.expect("the erasure of the tombstone", "stays=1")
+	})
+}
+
+func TestRowsLeaveWhileLatestIsTooLargeAndItThenSaysThatItCannotTell(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		stop := w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, "deleted", 1)
+		w.produce(0)
+		w.expect("the start", "deleted=1")
+		stop()
+
+		stop = w.start(w.Catalog, w.Store, 1)
+		w.writeTo(far, "deleted", nil)
+		w.produce(0)
+		w.removeTombstones()
+		if w.hasTombstone() {
+			w.t.Error("compaction waits for a latest that is not kept up")
+		}
+		stop()
+		w.loseKey()
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.expectFailure("could not read them")
+	})
+}
+
+func TestLoadsFailIfAFileIsLostThatHadToBeReadAsItLeft(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, "deleted", 1)
+		w.writeTo(far, "deleted", nil)
+		w.produce(0)
+		w.expect("the start")
+		for _, file := range must(w.keeper.Load().filesOf(w.t.Context(), w.Table(w.x).Root)) {
+			if _, found := file.Run(far); found {
+				w.Must(w.Store.Delete(w.t.Context(), file.Object))
+			}
+		}
+		w.deleteFarRecords(2)
+		time.Sleep(time.Minute)
+		w.expectFailure("their file is gone")
 	})
 }
 
@@ -208,73 +379,114 @@ func TestALostFloorIsWrittenAgainOrElseLoadsFail(t *testing.T) {
 	tier.Slow(t)
 	play(t, 1, far+1, func(w *world) {
 		stop := w.orphan()
-		w.Must(w.Store.Delete(w.t.Context(), w.stored().Floor))
+		w.loseFloors()
 		time.Sleep(time.Minute)
 		w.loseKey()
 		w.expect("the audit", "stays=1")
 
 		stop()
-		w.Must(w.Store.Put(w.t.Context(), w.stored().Floor, []byte("?")))
+		w.Must(w.Store.Put(w.t.Context(), index.FloorFolder(w.x.ID)+w.stored().Floor, []byte("?")))
 		w.eraseRow("stays", 1)
 		w.start(w.Catalog, w.Store, 1<<20)
-		_, err := w.loader.Latest(w.t.Context(), w.x.ID)
-		if !strings.Contains(fmt.Sprint(err), "switch table.latest off") || len(w.stored().Extracts) > 0 {
-			w.t.Fatalf("the load says %v, and the extracts are %v", err, w.stored().Extracts)
-		}
-
-		w.set(topic.TableLatest, "false")
-		time.Sleep(time.Second)
-		w.sweep()
-		w.sweep()
-		w.set(topic.TableLatest, "true")
-		time.Sleep(time.Second)
-		w.check("a new start")
+		w.expectFailure("lost or damaged")
 	})
 }
 
-// doubts are the rows that have once been superseded, and were committed before anything last expired or was compacted away.
-type doubts struct {
-	supersededMs map[string]int64 // commit times
-	leftMs       int64
-}
-
-func (d *doubts) note(events []tablefile.Event, last rows) {
-	for _, e := range events {
-		if last[keyOf(&e)] != rowOf(&e) {
-			d.supersededMs[rowOf(&e)] = e.CommitMillis
-		}
-	}
-}
-
-func (d *doubts) has(row string) bool {
-	ms, superseded := d.supersededMs[row]
-	return superseded && ms <= d.leftMs
-}
-
-// With these seeds, an erasure or a loss uncovers a row that may as well have been deleted.
-func TestLatestLacksOnlyThoseUncoveredRowsThatAreOlderThanWhatHasLeft(t *testing.T) {
-	tier.Slow(t)
-	for _, seed := range []uint64{3, 6, 8, 11} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			play(t, seed, 3, func(w *world) {
-				w.doubts = &doubts{supersededMs: map[string]int64{}}
-				w.takeAllSteps(seed)
-			})
-		})
-	}
-}
-
-func TestATopicWhoseKeysStayInTheirPartitionsHasNoFloor(t *testing.T) {
+func TestATopicWhoseKeysStayInTheirPartitionsWritesNoFloorForNewEventsAndOutlastsItsLoss(t *testing.T) {
 	play(t, 1, 2, func(w *world) {
-		w.start(w.Catalog, w.Store, 1<<20)
+		stop := w.start(w.Catalog, w.Store, 1<<20)
+		time.Sleep(time.Minute)
 		w.put(0, "a", 1)
 		w.put(1, "b", 1)
 		w.put(0, "a", 2)
 		w.writeTo(1, "b", nil)
 		w.produce(0)
 		w.expect("the start", "a=2")
-		if floors := w.Store.Objects(index.FloorFolder(w.x.ID)); len(floors) > 0 {
+		time.Sleep(time.Minute)
+		if floors := w.Store.Objects(index.FloorFolder(w.x.ID)); len(floors) != 1 {
 			w.t.Errorf("it has %v", floors)
 		}
+		w.drop(hole.Compacted, func(e *tablefile.Event) bool { return string(e.Key) == "b" })
+
+		stop()
+		w.loseFloors()
+		w.start(w.Catalog, w.Store, 1<<20)
+		time.Sleep(time.Minute)
+		w.loseKey()
+		w.expect("the rebuild", "a=2")
 	})
+}
+
+// bury notes what some events take with them, if they are no longer in the table.
+func (w *world) bury(before []tablefile.Event) {
+	kept := map[string]bool{}
+	for _, e := range w.events() {
+		kept[rowOf(&e)] = true
+	}
+	departed := map[string]bool{}
+	for _, e := range slices.Backward(before) {
+		if departed[keyOf(&e)] {
+			w.buried[rowOf(&e)] = true
+		}
+		if e.Key != nil && !kept[rowOf(&e)] {
+			departed[keyOf(&e)] = true
+		}
+	}
+}
+
+// Here the table keeps rows whose successors have left, so the model has to remember those.
+func TestEventsThatLeaveTakeTheirKeysEarlierRowsAndNoOthers(t *testing.T) {
+	tier.Slow(t)
+	departures := []step{
+		{"the removal of some tombstones", 0, func(w *world) {
+			// Compaction takes a tombstone only after its key's earlier events in the same partition.
+			placeOf := func(e *tablefile.Event) string { return fmt.Sprint(e.Partition, keyOf(e)) }
+			ends := map[string]record.Offset{}
+			for _, e := range w.events() {
+				if isTombstone(e) && w.random.IntN(2) == 0 {
+					ends[placeOf(&e)] = e.Offset + 1
+				}
+			}
+			w.drop(hole.Compacted, func(e *tablefile.Event) bool { return e.Offset < ends[placeOf(e)] })
+		}},
+		{"DeleteRecords in one band", time.Minute, func(w *world) {
+			w.deleteFarRecords(must(w.pages.End(w.t.Context(), w.Table(w.x).Root, w.x.Partitions-1)) * 2 / 3)
+		}},
+	}
+	others := slices.DeleteFunc(slices.Clone(steps), func(s step) bool {
+		return s.name == "DeleteRecords" || strings.Contains(s.name, "while it was off")
+	})
+	others = append(others, step{"an erasure of many rows", 0, func(w *world) {
+		w.erase(false, func(*tablefile.Event) bool { return w.random.IntN(2) == 0 })
+	}})
+	for _, seed := range seedsOr(0, 1) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			play(t, seed, 2, func(w *world) {
+				w.Create("padding", far)
+				w.Must(w.Topics.Grow(w.t.Context(), w.x.ID, 4))
+				w.x = w.Topics.Current().ByID(w.x.ID)
+				w.buried = map[string]bool{}
+				store := objstore.NewFaulty(w.Store, seed)
+				store.SetFaults(objstore.Faults{FailBefore: 0.002, FailAfter: 0.002, MaxDelay: 200 * time.Millisecond})
+				w.t.Cleanup(store.Wait)
+
+				w.start(w.Catalog, store, 1<<20)
+				for _, i := range slices.Concat(w.random.Perm(len(others)), w.random.Perm(len(others))) {
+					stop := w.start(w.Catalog, store, 1<<20)
+					w.produce(1 + w.random.IntN(3))
+					before, departure := w.events(), departures[w.random.IntN(len(departures))]
+					departure.do(w)
+					time.Sleep(departure.settle)
+					w.bury(before)
+					others[i].do(w)
+					stop()
+					time.Sleep(others[i].settle)
+					w.check(departure.name + " and " + others[i].name)
+				}
+				if len(w.buried) == 0 {
+					w.t.Error("no row was buried")
+				}
+			})
+		})
+	}
 }

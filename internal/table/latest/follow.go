@@ -19,7 +19,7 @@ type extent struct {
 	first, end record.Offset
 	// compactedTo and erasedTo are the ends of the last runs with such holes.
 	compactedTo, erasedTo record.Offset
-	lost                  int64
+	lost, compacted       int64
 }
 
 // mayHideAnUpdate reports whether a row before end may have been superseded by a later event that the table no longer has.
@@ -29,8 +29,8 @@ func (e *extent) mayHideAnUpdate(end record.Offset) bool {
 }
 
 // extents returns those of the partitions that the table has ever had events of.
-func (v *view) extents(ctx context.Context) (map[int32]*extent, error) {
-	chains, err := v.Index.Chains(ctx, v.table.Root)
+func (k *Keeper) extents(ctx context.Context, root *index.Root) (map[int32]*extent, error) {
+	chains, err := k.Index.Chains(ctx, root)
 	if err != nil {
 		return nil, err
 	}
@@ -48,6 +48,7 @@ func (v *view) extents(ctx context.Context) (map[int32]*extent, error) {
 				}
 				e.first = min(e.first, run.First)
 				e.lost += run.Holes.Of(hole.LostObject)
+				e.compacted += run.Holes.Of(hole.Compacted)
 				if run.Holes.Of(hole.Compacted) > 0 {
 					e.compactedTo = run.End
 				}
@@ -63,7 +64,7 @@ func (v *view) extents(ctx context.Context) (map[int32]*extent, error) {
 // followTable drops the rows that have left the table, and notes that in next. It has
 // the whole table read again if an earlier row may have become the last of its key.
 func (v *view) followTable(ctx context.Context, next *index.Latest) error {
-	extents, err := v.extents(ctx)
+	extents, err := v.extents(ctx, v.table.Root)
 	if err != nil {
 		return err
 	}

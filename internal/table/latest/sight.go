@@ -39,7 +39,9 @@ func (v *view) takeIn(ctx context.Context, pieces []*piece) error {
 		v.pieces = append(v.pieces, p)
 		v.keys.addSpans(p)
 		for _, s := range sightings[i] {
-			v.keys.see(s, p)
+			if !v.isBuried(s.spot) {
+				v.keys.see(s, p)
+			}
 		}
 	}
 	v.keys.forgetTombstones(last.unreadFromMs - tombstoneLife.Milliseconds())

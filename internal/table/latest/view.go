@@ -27,15 +27,19 @@ var (
 )
 
 // isLasting reports whether err is one that only an operator can end.
-func isLasting(err error) bool { return errors.Is(err, errTooLarge) || errors.Is(err, errFloorLost) }
+func isLasting(err error) bool { return errors.Is(err, errTooLarge) || errors.Is(err, errCannotTell) }
 
-// A view is a Keeper's work on one topic. Only the goroutine that runs it touches more than nudges, stop and caughtUp.
+// A view is a Keeper's work on one topic. Only the goroutine that runs it touches more than nudges, stop and what is atomic.
 type view struct {
 	*Keeper
 	topic    topic.ID
+	term     int64 // see topic.Topic.LatestTerm
 	nudges   chan struct{}
 	stop     context.CancelFunc
 	caughtUp atomic.Pointer[progress] // nil after a failure
+
+	clearance      atomic.Pointer[index.Clearance]
+	wantsClearance atomic.Bool
 
 	table    *index.Table     // as last read
 	revision catalog.Revision // at which it was
@@ -46,9 +50,8 @@ type view struct {
 	held   int64 // its part of Keeper.heldKeys
 	audits int
 
-	// awaited events are still missing, and none has come since awaitedSince. See awaits.
-	awaited      record.Offset
-	awaitedSince time.Time
+	floor   *floor   // nil until it has been read, or if there is none
+	advance *advance // under way
 }
 
 // progress says that stored has all that the table and its proposals had at a moment.
@@ -58,8 +61,10 @@ type progress struct {
 	at       time.Time
 }
 
-func (k *Keeper) newView(id topic.ID) *view {
-	return &view{Keeper: k, topic: id, nudges: make(chan struct{}, 1), table: &index.Table{ID: id}, stored: new(index.Latest)}
+func (k *Keeper) newView(t *topic.Topic) *view {
+	v := &view{Keeper: k, topic: t.ID, term: t.LatestTerm, nudges: make(chan struct{}, 1), table: &index.Table{ID: t.ID}, stored: new(index.Latest)}
+	v.clearance.Store(new(index.Clearance))
+	return v
 }
 
 // forget drops all that the extracts can tell again.
@@ -68,13 +73,15 @@ func (v *view) forget() {
 	v.pieces = nil
 	v.heldKeys.Add(-v.held)
 	v.held = 0
-	v.awaitedSince = time.Time{}
 }
 
 // refresh brings the view up to its table as it is now.
 func (v *view) refresh(ctx context.Context, audits bool) error {
 	began := time.Now()
 	if err := v.read(ctx); err != nil {
+		return err
+	}
+	if err := v.enterTerm(ctx); err != nil {
 		return err
 	}
 	before := v.stored
@@ -90,10 +97,13 @@ func (v *view) refresh(ctx context.Context, audits bool) error {
 	}
 	if err != nil {
 		v.forget() // a batch may be half done
-	} else if audits {
+	} else {
+		err = v.tendFloor(ctx)
+	}
+	if err == nil && audits {
 		err = v.audit(ctx)
 	}
-	empty := index.Latest{Floor: v.stored.Floor, FloorIsDue: v.stored.FloorIsDue}
+	empty := index.Latest{Term: v.term, Floor: v.stored.Floor, Moved: v.stored.Moved}
 	switch {
 	case errors.Is(err, errUnsound):
 		v.forget()
@@ -101,12 +111,32 @@ func (v *view) refresh(ctx context.Context, audits bool) error {
 	case isLasting(err):
 		empty.Problem = err.Error()
 		// Extracts that are not kept up must go, or they would keep rows that expire or are erased.
-		return errors.Join(err, v.publish(ctx, empty, cluster.NoObjects))
+		v.forget()
+		if failed := v.publish(ctx, empty, cluster.NoObjects); failed != nil {
+			return failed
+		}
+		if failed := v.lapse(ctx); failed != nil {
+			return failed
+		}
 	}
 	return err
 }
 
+// enterTerm throws away what was kept before the setting was last switched off.
+func (v *view) enterTerm(ctx context.Context) error {
+	switch {
+	case v.stored.Term > v.term:
+		return catalog.ErrConflict // this view is about to be replaced
+	case v.stored.Term < v.term:
+		return v.publish(ctx, index.Latest{Term: v.term}, cluster.NoObjects)
+	}
+	return nil
+}
+
 func (v *view) catchUp(ctx context.Context) error {
+	if err := v.openFloor(ctx); err != nil {
+		return err
+	}
 	if err := v.load(ctx); err != nil {
 		return err
 	}
@@ -114,6 +144,11 @@ func (v *view) catchUp(ctx context.Context) error {
 	next.Problem = ""
 	if err := v.followTable(ctx, &next); err != nil {
 		return err
+	}
+	if rebuilds := len(next.Folded) == 0; rebuilds {
+		if err := v.settleFloor(ctx, &next); err != nil {
+			return err
+		}
 	}
 	next.Layout = v.table.Layout.Version
 	next.Columns = column.LastID(v.table.Layout.Columns())
@@ -125,12 +160,6 @@ func (v *view) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var buried *burial
-	if rebuilds := len(next.Folded) == 0; rebuilds && len(unread)+len(v.pieces) > 0 {
-		if buried, err = v.planBurial(ctx); err != nil {
-			return err
-		}
-	}
 	var batch []*piece
 	for more, err := range v.batchesOf(ctx, unread, v.keys.end) {
 		// Each is published, so that a long history is not begun again. Only the last can say that nothing is missing.
@@ -141,17 +170,6 @@ func (v *view) catchUp(ctx context.Context) error {
 			return err
 		}
 		batch = more
-	}
-	if buried != nil {
-		if err := v.apply(ctx, batch, &next); err != nil {
-			return err
-		}
-		if v.awaits(buried) {
-			return nil
-		}
-		batch = nil
-		v.keys.drop(buried.takes)
-		next.FloorIsDue = true
 	}
 	// A proposal that was read may have been dropped since. Its events come again.
 	positions := v.table.Frontier().Positions()
@@ -180,6 +198,7 @@ func (v *view) read(ctx context.Context) error {
 	if item.Revision != v.stored.Revision || item.Revision != 0 && !bytes.Equal(item.Value, v.stored.Encode()) {
 		v.forget()
 		v.stored = index.DecodeLatest(item)
+		v.followFloor()
 	}
 	return nil
 }
@@ -233,15 +252,7 @@ func (v *view) apply(ctx context.Context, batch []*piece, next *index.Latest) er
 		next.Extracts = append(next.Extracts, p.extract)
 		next.Outgrown = max(next.Outgrown, p.outgrown)
 	}
-	next.FloorIsDue = next.FloorIsDue || v.keys.crossed
-	v.keys.crossed = false
-	// Until a rebuild has ended, the floor that there is knows more.
-	if next.FloorIsDue && len(next.Folded) > 0 {
-		oldest = min(oldest, v.Cluster.Generation())
-		if err := v.writeFloor(ctx, next); err != nil {
-			return err
-		}
-	}
+	next.Moved = next.Moved || v.keys.moved
 	if v.stored.Revision != 0 && bytes.Equal(next.Encode(), v.stored.Encode()) {
 		return nil
 	}
@@ -266,7 +277,7 @@ func (v *view) publish(ctx context.Context, next index.Latest, oldest cluster.Ge
 
 // audit reads the floor, and the next extract in turn. Nothing else would notice the loss of one whose keys are idle.
 func (v *view) audit(ctx context.Context) error {
-	if v.stored.Floor != "" && len(v.stored.Folded) > 0 {
+	if v.floor != nil {
 		if err := v.auditFloor(ctx); err != nil {
 			return err
 		}

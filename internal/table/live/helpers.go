@@ -31,11 +31,11 @@ const (
 	restTime = 5 * time.Second
 
 	// A part also goes to a second broker if it takes longer than these add up to.
-	basePatience     = time.Second
-	patiencePerMiB   = 60 * time.Millisecond
-	patiencePerEntry = 500 * time.Microsecond
+	baseTimeout     = time.Second
+	timeoutPerMiB   = 60 * time.Millisecond
+	timeoutPerEntry = 500 * time.Microsecond
 	// While all parts take longer than that, the store or the whole cluster is slow, and folding each twice would make it
-	// slower. A part is then overdue only at overdueFactor times what the last few took, up to maxSlowness times basePatience.
+	// slower. A part is then overdue only at overdueFactor times what the last few took, up to maxSlowness times baseTimeout.
 	overdueFactor  = 2
 	slownessMemory = 4
 	maxSlowness    = 8
@@ -63,23 +63,23 @@ type roster struct {
 	mu      sync.Mutex
 	running map[string]int       // parts, by address
 	resting map[string]time.Time // until when
-	// slowness is the moving mean of the time in which parts were folded, as a multiple of their patience.
+	// slowness is the moving mean of the time in which parts were folded, as a multiple of their timeout.
 	slowness float64
 }
 
 func (r *roster) noteFolded(p *part, took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.slowness += (min(took.Seconds()/p.patience().Seconds(), maxSlowness) - r.slowness) / slownessMemory
+	r.slowness += (min(took.Seconds()/p.timeout().Seconds(), maxSlowness) - r.slowness) / slownessMemory
 }
 
-// patience returns how long one broker may have a part before the next gets it too.
-func (r *roster) patience(p *part) time.Duration {
+// timeout returns how long one broker may have a part before the next gets it too.
+func (r *roster) timeout(p *part) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	usual := p.patience()
+	usual := p.timeout()
 	lately := time.Duration(overdueFactor * r.slowness * float64(usual))
-	return max(usual, min(lately, maxSlowness*basePatience))
+	return max(usual, min(lately, maxSlowness*baseTimeout))
 }
 
 // take picks the best of helpers for a part, leaving out those that have had it, and those with a load over maxLoad.
@@ -160,8 +160,8 @@ func (l *Loader) helpers() []Helper {
 	return helpers
 }
 
-func (p *part) patience() time.Duration {
-	return basePatience + time.Duration(min(p.bytes, maxPartBytes)>>20)*patiencePerMiB + time.Duration(p.entries)*patiencePerEntry
+func (p *part) timeout() time.Duration {
+	return baseTimeout + time.Duration(min(p.bytes, maxPartBytes)>>20)*timeoutPerMiB + time.Duration(p.entries)*timeoutPerEntry
 }
 
 // delegate has a part folded by some broker. If that fails, is slow, or has not answered when straggling is closed,
@@ -180,7 +180,7 @@ func (l *Loader) delegate(ctx context.Context, p *part, straggling <-chan struct
 	defer cancel()
 
 	var tried []string
-	overdue := time.NewTimer(l.roster.patience(p))
+	overdue := time.NewTimer(l.roster.timeout(p))
 	defer overdue.Stop()
 	tryWithin := func(maxLoad int) {
 		helpers := l.helpers()
@@ -195,7 +195,7 @@ func (l *Loader) delegate(ctx context.Context, p *part, straggling <-chan struct
 			return
 		}
 		tried = append(tried, address)
-		overdue.Reset(l.roster.patience(p))
+		overdue.Reset(l.roster.timeout(p))
 		tries.Go(func() {
 			defer l.roster.release(address)
 			began := time.Now()

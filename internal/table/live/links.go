@@ -37,9 +37,9 @@ const (
 	maxLinkedFileBytes = 4 << 20
 	// copyLife keeps a broker from serving what the sweep has long deleted.
 	copyLife = time.Minute
-	// prefetchPatience is how long a load waits for files that a link would ask the store for again.
-	prefetchPatience = time.Second
-	maxPrefetches    = 16
+	// prefetchTimeout is how long a load waits for files that a link would ask the store for again.
+	prefetchTimeout = time.Second
+	maxPrefetches   = 16
 )
 
 // A storedCopy is an object in memory.
@@ -85,7 +85,7 @@ func linkable(files []iceberg.DataFile) (linked []iceberg.DataFile) {
 
 // prefetch reads files while their answer is uploaded. It only saves time.
 func (l *Loader) prefetch(ctx context.Context, files []iceberg.DataFile) {
-	ctx, cancel := context.WithTimeout(ctx, prefetchPatience)
+	ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
 	defer cancel()
 	var reads errgroup.Group
 	reads.SetLimit(maxPrefetches)

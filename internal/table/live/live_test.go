@@ -138,7 +138,7 @@ func TestOnlyWhatNobodyHasFoldedIsRead(t *testing.T) {
 	}
 }
 
-func TestWhatTheSweepMayHaveSentencedIsNotUsedAgain(t *testing.T) {
+func TestWhatTheSweepMayHaveScheduledForDeletionIsNotUsedAgain(t *testing.T) {
 	b := newBroker(t)
 	x := b.Create("x", 2)
 	b.Produce(x)

@@ -11,7 +11,7 @@ import (
 
 // The tail is a few bytes in each of many segments, so it is its requests that outlast a load.
 func TestTailOfTinySegmentsIsFinishedByOneOfTheNextLoads(t *testing.T) {
-	const segments, patience, maxLoads = 12_000, 25 * time.Second, 12
+	const segments, timeout, maxLoads = 12_000, 25 * time.Second, 12
 	synctest.Test(t, func(t *testing.T) {
 		b := newBroker(t)
 		x := b.Create("x", 1)
@@ -20,7 +20,7 @@ func TestTailOfTinySegmentsIsFinishedByOneOfTheNextLoads(t *testing.T) {
 		}
 		b.store.SetFaults(objstore.Faults{MinDelay: time.Second, MaxDelay: time.Second})
 		for load := 1; ; load++ {
-			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			table, err := b.Union(ctx, x.ID)
 			cancel()
 			if err == nil {

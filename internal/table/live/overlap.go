@@ -14,7 +14,7 @@ import (
 // A caller cannot share a load that began before it came. So it waits for the next, and on a slow store
 // it could spend half of its time before that even begins. The next load therefore begins after overlapAfter at
 // the latest. It takes over what the last one has folded or is folding, and folds only the rest.
-// See journal/bug-live-waits-for-anothers-load.md.
+// See journal/overlapping-union-reads.md.
 
 // overlapAfter is far above a usual load. With the time that a request may take, it bounds one table's loads at once.
 const overlapAfter = 4 * time.Second

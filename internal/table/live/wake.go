@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// wakePatience is how long a load waits for a compactor. It then answers with the last commit, as it always does without one.
-	wakePatience = 20 * time.Second
+	// wakeTimeout is how long a load waits for a compactor. It then answers with the last commit, as it always does without one.
+	wakeTimeout = 20 * time.Second
 	// A load looks again after minWakeLook at first, and then ever more seldom.
 	minWakeLook, maxWakeLook = 200 * time.Millisecond, time.Second
 )
 
 // wake returns once no file waits because of the rest that began at a revision.
 func (c *committed) wake(ctx context.Context, since catalog.Revision) error {
-	patient, cancel := context.WithTimeout(ctx, wakePatience)
+	bounded, cancel := context.WithTimeout(ctx, wakeTimeout)
 	defer cancel()
 	looks := backoff.Backoff{Min: minWakeLook, Max: maxWakeLook}
 	for {
@@ -36,7 +36,7 @@ func (c *committed) wake(ctx context.Context, since catalog.Revision) error {
 		}
 		if rest.Wanted == 0 {
 			// After any other failure the next look asks again.
-			_, err := c.cfg.Cluster.Commit(patient, cluster.NoObjects, rest.Want(c.id))
+			_, err := c.cfg.Cluster.Commit(bounded, cluster.NoObjects, rest.Want(c.id))
 			if errors.Is(err, cluster.ErrReadOnly) {
 				return nil // so no compactor commits either
 			}
@@ -44,7 +44,7 @@ func (c *committed) wake(ctx context.Context, since catalog.Revision) error {
 		if len(waiting) == 0 || c.waitedInVain == since {
 			return nil
 		}
-		if looks.Wait(patient) != nil {
+		if looks.Wait(bounded) != nil {
 			if ctx.Err() == nil {
 				c.waitedInVain = since
 			}

@@ -117,6 +117,15 @@ func TestShortRetentionKeepsFilesShort(t *testing.T) {
 	}
 }
 
+func TestShortRetentionCostsOneRewrite(t *testing.T) {
+	for grace, retention := range map[time.Duration]time.Duration{20 * time.Second: 90 * time.Second, time.Hour: 30 * time.Minute} {
+		o := live(t, NewPolicy(defaultMemory, grace, retention), 1700<<10, 2500*time.Millisecond)
+		if o.rewrites > 1.05 || o.mostOpen > 245 {
+			t.Errorf("grace %v, retention %v: %.2f rewrites; %d open", grace, retention, o.rewrites, o.mostOpen)
+		}
+	}
+}
+
 func TestFilesThatAreMostlyFootersAreMergedFewAtATime(t *testing.T) {
 	var files []*index.Node
 	for i := range index.Serial(100) {

@@ -183,7 +183,7 @@ func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out 
 			switch {
 			case !asJSON || !v.Valid:
 			case rendered || bare[i]:
-				values[i].String = mendJSON(v.String)
+				values[i].String = fixJSON(v.String)
 			default:
 				values[i].String = jsonString(v.String)
 			}
@@ -195,9 +195,9 @@ func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out 
 	return rows.Err()
 }
 
-// mendJSON makes JSON of what DuckDB takes for it. DuckDB leaves out the zero before the point
+// fixJSON makes JSON of what DuckDB takes for it. DuckDB leaves out the zero before the point
 // of a long decimal that has no room for a whole part, and writes NaN and Infinity bare.
-func mendJSON(text string) string {
+func fixJSON(text string) string {
 	if json.Valid([]byte(text)) {
 		return text
 	}

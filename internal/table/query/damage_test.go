@@ -85,7 +85,7 @@ func TestAFlippedBoundInParquetsFooterHidesNoRow(t *testing.T) {
 	}
 }
 
-// Nothing vouches for a bound that is not the whole file's, so the manifest cannot tell.
+// Nothing verifies a bound that is not the whole file's, so the manifest cannot tell.
 func TestAFlippedInnerBoundOfALevelOneFileHidesNoRow(t *testing.T) {
 	t.Parallel()
 	d := newDamageable(t, tablefile.Options{FirstForm: true})

@@ -200,7 +200,7 @@ func (f *fetcher) writeExtract(selections []selection) (extract, error) {
 			if err != nil {
 				return extract{}, fmt.Errorf("it is damaged: %w", err)
 			}
-			if f.footer.doubted {
+			if f.footer.unverified {
 				meta.Statistics = nil
 			}
 			if meta.StoredBytes < chunkSpan(c).length() {

@@ -129,9 +129,9 @@ func (f *fetcher) readFooter(ctx context.Context) error {
 		return fmt.Errorf("its footer: %w", err)
 	}
 	// At format level 1 the manifest is the only other witness to the statistics, and it
-	// has only the whole file's. So it can vouch for a row group only if that is the file.
+	// has only the whole file's. So it can verify a row group only if that is the file.
 	confirmed := len(f.footer.groups) == 1 && snapshot.Confirms(&f.file, &described)
-	f.footer.doubted = !f.own.VouchesForParquet() && !confirmed
+	f.footer.unverified = !f.own.HasParquetChecksum() && !confirmed
 	return nil
 }
 

@@ -77,7 +77,7 @@ func (n *narrowing) byStatistics() {
 	for group := range n.rows {
 		n.rows[group] = span{0, n.footer.groups[group].NumRows}
 	}
-	if n.footer.doubted {
+	if n.footer.unverified {
 		n.byOwnFooter()
 		return
 	}

@@ -19,9 +19,9 @@ var compact thrift.CompactProtocol
 
 // A footer is Parquet's, seen by a statement that reads only some of its columns.
 type footer struct {
-	groups  []format.RowGroup
-	leaves  map[int]int // the place of each primitive column in a row group, by field id
-	doubted bool        // its statistics must not be used
+	groups     []format.RowGroup
+	leaves     map[int]int // the place of each primitive column in a row group, by field id
+	unverified bool        // its statistics must not be used
 
 	read   []int                  // the places of those that the statement reads
 	schema []format.SchemaElement // with those alone

@@ -105,7 +105,7 @@ func (c *Checker) PutCopy(ctx context.Context, name string, data []byte, info ta
 	return c.confirm(name, data, info)
 }
 
-// confirm comes last, so that it vouches for data in all that was done with it.
+// confirm comes last, so that it verifies data for all that was done with it.
 func (c *Checker) confirm(name string, data []byte, info tablefile.Info) error {
 	if crc32.Checksum(data, castagnoli) != info.Checksum {
 		err := fmt.Errorf("%w: %s changed in memory after it was written", tablefile.ErrMismatch, name)

@@ -565,7 +565,7 @@ class Judge:
         return False
 
     def missing_inferred(self, reader, columns):
-        """In plain JSON, no stray value takes a name away. An integer that a double would round may."""
+        """In plain JSON, no stray value makes a name unavailable. An integer that a double would round may."""
         candidates = {path for v in self.versions for path, t in paths(v.root) if t.kind != "record"}
         for path in sorted(candidates):
             values = [v for row in self.rows for v in elements(pick(row.own, path), path) if type(v) in (bool, int, float, str)]

@@ -7,15 +7,15 @@ import (
 
 // The rules of a writer.
 const (
-	IfAbsent       Rule = "a PUT creates its object only if the name is free"
-	OwnBytes       Rule = "a refused PUT counts only if the name holds its own bytes"
-	Covered        Rule = "a segment counts only once it is covered"
-	CountedCovers  Rule = "only a segment that counts covers the next"
-	SameGeneration Rule = "it covers only segments of its own generation"
-	LinksInOrder   Rule = "a link is sent only once the one before counts"
-	LookAfterLink  Rule = "the first link counts only after a look that finds no end mark"
-	Life           Rule = "a chain names no segment beyond its life"
-	Quorum         Rule = "a segment counts only once two of three buckets have it"
+	IfAbsent            Rule = "a PUT creates its object only if the name is free"
+	OwnBytes            Rule = "a refused PUT counts only if the name holds its own bytes"
+	Covered             Rule = "a segment counts only once it is covered"
+	CountedCovers       Rule = "only a segment that counts covers the next"
+	SameGeneration      Rule = "it covers only segments of its own generation"
+	LinksInOrder        Rule = "a link is sent only once the one before counts"
+	LeaseCheckAfterLink Rule = "the first link counts only after a lease check that finds no end mark"
+	Life                Rule = "a chain names no segment beyond its life"
+	Quorum              Rule = "a segment counts only once two of three buckets have it"
 )
 
 // The rules of a restore, and of a roll-forward's search.
@@ -49,17 +49,17 @@ type Chain struct {
 	// Generations is how many the writer may use, in any order of time.
 	Generations int
 
-	Twins   bool // a segment may land under two names, and one will do
+	Hedged  bool // a segment may land under two names, and one will do
 	Buckets bool // it goes to three buckets, two must have it, and the walk cannot reach one
 	Late    bool // it may have the name of a late claim
 	Sweep   bool // the horizon rises, and both clusters delete what they may
 	// Stale replaces the restore by a roll-forward, whose listings show nothing but the first link.
 	Stale bool
 
-	// Keys makes the segments notes. A generation is then a ceiling on revisions, and the horizon is the first revision that the transcript lacks.
+	// Keys makes the segments offset records. A generation is then a ceiling on revisions, and the horizon is the first revision that the catalog log lacks.
 	Keys bool
-	// Images goes with Keys. It makes them images, which have no numbers, so that none covers another.
-	Images bool
+	// LogObjects goes with Keys. It makes them log objects, which have no numbers, so that none covers another.
+	LogObjects bool
 
 	Without Rule
 }
@@ -73,7 +73,7 @@ func (m Chain) places() int {
 	switch {
 	case m.Buckets:
 		return 3
-	case m.Twins:
+	case m.Hedged:
 		return 2
 	}
 	return 1
@@ -81,7 +81,7 @@ func (m Chain) places() int {
 
 type segment struct {
 	generation    int8
-	revision      int8   // of a note's commits
+	revision      int8   // of an offset record's commits
 	late          int8   // 1 for the name of a late claim
 	stored, heard places // which have it now, and which the writer knows to have taken it
 	counts        bool
@@ -160,7 +160,7 @@ func (m Chain) check(s *chainState) error {
 			owed = s.walk.owed[n]
 		}
 		if m.Keys {
-			owed = m.owesNote(s, n)
+			owed = m.owesRecord(s, n)
 		}
 		if s.walk.stage == done && owed && !s.walk.found[n] {
 			return fmt.Errorf("segment %d is acknowledged, and the walk has missed it", n)
@@ -171,7 +171,7 @@ func (m Chain) check(s *chainState) error {
 
 // follows reports whether a segment of one generation covers the next number in another.
 func (m Chain) follows(earlier, later int8) bool {
-	if m.Images {
+	if m.LogObjects {
 		return false
 	}
 	return later == earlier || later == earlier+1 && !m.keeps(SameGeneration)
@@ -198,7 +198,7 @@ func (m Chain) nameSteps(s *chainState, next step[chainState]) {
 			break
 		}
 		if m.Keys {
-			m.nameNoteSteps(int8(generation), next)
+			m.nameRecordSteps(int8(generation), next)
 			continue
 		}
 		for late := range int8(2) {
@@ -265,7 +265,7 @@ func (m Chain) linkSteps(s *chainState, next step[chainState]) {
 				s.links[k].counts = s.links[k].counts || k > 0
 			})
 		}
-		if k == 0 && l.heard && (!s.walk.endMarks || !m.keeps(LookAfterLink)) {
+		if k == 0 && l.heard && (!s.walk.endMarks || !m.keeps(LeaseCheckAfterLink)) {
 			next("the writer finds no end mark after link", k, func(s *chainState) {
 				s.links[k].counts = true
 				if m.Keys && m.Stale {
@@ -295,7 +295,7 @@ func (m Chain) isSpent(s *chainState, k int, horizon int8, listed func(int) bool
 }
 
 func (m Chain) sweepSteps(s *chainState, next step[chainState]) {
-	// A roll-forward holds up all stamps, and so the transcript and its sweep.
+	// A roll-forward holds up all stamps, and so the catalog log and its sweep.
 	if m.Keys && m.Stale && s.walk.stage != idle {
 		return
 	}

@@ -13,15 +13,15 @@ import (
 var large = flag.Bool("large", false, "also run the large searches")
 
 var (
-	window     = Chain{Segments: 3, Links: 2, Generations: 1}
-	twins      = Chain{Segments: 2, Links: 1, Generations: 1, Twins: true, Late: true}
-	buckets    = Chain{Segments: 2, Links: 1, Generations: 1, Buckets: true}
-	sweep      = Chain{Segments: 2, Links: 2, Generations: 3, Sweep: true}
-	stale      = Chain{Segments: 2, Links: 2, Generations: 2, Stale: true}
-	notes      = Chain{Segments: 2, Links: 2, Generations: 2, Sweep: true, Keys: true}
-	staleNotes = Chain{Segments: 2, Links: 2, Generations: 2, Sweep: true, Keys: true, Stale: true}
-	images     = Chain{Segments: 2, Links: 2, Generations: 2, Sweep: true, Keys: true, Images: true}
-	stamps     = Stamps{Stamps: 3}
+	window       = Chain{Segments: 3, Links: 2, Generations: 1}
+	hedged       = Chain{Segments: 2, Links: 1, Generations: 1, Hedged: true, Late: true}
+	buckets      = Chain{Segments: 2, Links: 1, Generations: 1, Buckets: true}
+	sweep        = Chain{Segments: 2, Links: 2, Generations: 3, Sweep: true}
+	stale        = Chain{Segments: 2, Links: 2, Generations: 2, Stale: true}
+	records      = Chain{Segments: 2, Links: 2, Generations: 2, Sweep: true, Keys: true}
+	staleRecords = Chain{Segments: 2, Links: 2, Generations: 2, Sweep: true, Keys: true, Stale: true}
+	logObjects   = Chain{Segments: 2, Links: 2, Generations: 2, Sweep: true, Keys: true, LogObjects: true}
+	stamps       = Stamps{Stamps: 3}
 
 	// These have too many states to visit in passing, but a missing rule shows early.
 	threeSegments = Chain{Segments: 3, Links: 1, Generations: 2, Sweep: true}
@@ -40,7 +40,7 @@ func holds(t *testing.T, m model) {
 }
 
 func TestNothingAcknowledgedIsMissedInAnyState(t *testing.T) {
-	for name, m := range map[string]model{"window": window, "twins": twins, "buckets": buckets, "sweep": sweep, "stale": stale, "stamps": stamps} {
+	for name, m := range map[string]model{"window": window, "hedged": hedged, "buckets": buckets, "sweep": sweep, "stale": stale, "stamps": stamps} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			holds(t, m)
@@ -50,7 +50,7 @@ func TestNothingAcknowledgedIsMissedInAnyState(t *testing.T) {
 
 func TestNoConfirmedCommitOrChangeIsMissedInAnyState(t *testing.T) {
 	tier.Slow(t)
-	for name, m := range map[string]model{"notes": notes, "stale notes": staleNotes, "images": images} {
+	for name, m := range map[string]model{"offset records": records, "stale offset records": staleRecords, "log objects": logObjects} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			holds(t, m)
@@ -63,12 +63,12 @@ func TestNothingAcknowledgedIsMissedInLargeSearches(t *testing.T) {
 		t.Skip("needs -large")
 	}
 	for name, m := range map[string]model{
-		"three segments":  threeSegments,
-		"three links":     threeLinks,
-		"swept twins":     Chain{Segments: 2, Links: 2, Generations: 2, Twins: true, Sweep: true},
-		"swept buckets":   Chain{Segments: 2, Links: 1, Generations: 2, Buckets: true, Sweep: true},
-		"stale and twins": Chain{Segments: 2, Links: 2, Generations: 2, Twins: true, Stale: true},
-		"stamps":          Stamps{Stamps: maxStamps},
+		"three segments":   threeSegments,
+		"three links":      threeLinks,
+		"swept hedged":     Chain{Segments: 2, Links: 2, Generations: 2, Hedged: true, Sweep: true},
+		"swept buckets":    Chain{Segments: 2, Links: 1, Generations: 2, Buckets: true, Sweep: true},
+		"stale and hedged": Chain{Segments: 2, Links: 2, Generations: 2, Hedged: true, Stale: true},
+		"stamps":           Stamps{Stamps: maxStamps},
 	} {
 		t.Run(name, func(t *testing.T) { holds(t, m) })
 	}
@@ -88,14 +88,14 @@ func breaks(t *testing.T, rule Rule, m model) {
 func TestNoRuleCanBeLeftOut(t *testing.T) {
 	tier.Slow(t)
 	for m, rules := range map[Chain][]Rule{
-		window:        {IfAbsent, OwnBytes, Covered, CountedCovers, LinksInOrder, LookAfterLink, EndMarksFirst, NextLink, FoundCovers},
-		twins:         {EveryCopy, LateNames},
+		window:        {IfAbsent, OwnBytes, Covered, CountedCovers, LinksInOrder, LeaseCheckAfterLink, EndMarksFirst, NextLink, FoundCovers},
+		hedged:        {EveryCopy, LateNames},
 		buckets:       {Quorum, EveryCopy},
 		sweep:         {Life, KeepFences, KeepLastLink, KeepLiveLinks},
 		stale:         {NextLink},
-		notes:         {Ceiling, Covered, KeepLastLink, KeepLiveLinks},
-		staleNotes:    {NumberBeforeSweep},
-		images:        {Covered, IfAbsent, NextLink},
+		records:       {Ceiling, Covered, KeepLastLink, KeepLiveLinks},
+		staleRecords:  {NumberBeforeSweep},
+		logObjects:    {Covered, IfAbsent, NextLink},
 		threeSegments: {SameGeneration},
 		threeLinks:    {JudgeFirst},
 	} {

@@ -2,26 +2,26 @@ package chains
 
 // The rules that only chains of keys have.
 const (
-	Ceiling           Rule = "no commit in a note is above the ceiling in its name"
+	Ceiling           Rule = "no commit in an offset record is above the ceiling in its name"
 	NumberBeforeSweep Rule = "the sweep numbers a stamp between its listing and its deletions"
 )
 
-// nameNoteSteps gives the next note a ceiling and any revision that it allows. An image's ceiling is its revision.
-func (m Chain) nameNoteSteps(ceiling int8, next step[chainState]) {
+// nameRecordSteps gives the next record a ceiling and any revision that it allows. A log object's ceiling is its revision.
+func (m Chain) nameRecordSteps(ceiling int8, next step[chainState]) {
 	for revision := range int8(m.Generations) {
-		if revision > ceiling && m.keeps(Ceiling) || revision != ceiling && m.Images {
+		if revision > ceiling && m.keeps(Ceiling) || revision != ceiling && m.LogObjects {
 			continue
 		}
-		next("the writer names the next note, of revision", int(revision), func(s *chainState) {
+		next("the writer names the next offset record, of revision", int(revision), func(s *chainState) {
 			s.segments[s.named] = segment{generation: ceiling, revision: revision}
 			s.named++
 		})
 	}
 }
 
-// owesNote reports whether a walk must find a note. Its commits came before it, so they are confirmed
-// as soon as it counts. The transcript moves on only by images that any restore finds.
-func (m Chain) owesNote(s *chainState, n int) bool {
+// owesRecord reports whether a walk must find an offset record. Its commits came before it, so they are confirmed
+// as soon as it counts. The catalog log moves on only by log objects that any restore finds.
+func (m Chain) owesRecord(s *chainState, n int) bool {
 	counts := s.segments[n].counts
 	if m.Stale {
 		counts = s.walk.owed[n]

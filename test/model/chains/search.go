@@ -1,7 +1,7 @@
 // Package chains checks the rules of internal/state/chain and of numbered stamps, by visiting every state of small cases.
 //
 // Nothing in it has a clock. A request that was sent acts at any later step, more than once, or never, and its
-// reply may be lost. That covers twins, hedges, retries, crashes and freezes.
+// reply may be lost. That covers hedges, retries, crashes and freezes.
 //
 // It checks safety and not progress, and shares no code with Tarn. See journal/chains.md.
 package chains

@@ -36,7 +36,7 @@ func (m Chain) beginSteps(s *chainState, next step[chainState]) {
 		}
 		next("a walk begins; of three buckets it would miss number", bucket, func(s *chainState) {
 			s.walk.stage = ended
-			// A walk of keys does not know how far the transcript is.
+			// A walk of keys does not know how far the catalog log is.
 			if !m.Keys {
 				s.walk.from = s.horizon
 			}

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Deafen drops every packet that comes to a socket, until mend is called. It takes no privileges.
-func Deafen(t testing.TB, socket *net.TCPConn) (mend func()) {
+// Deafen drops every packet that comes to a socket, until heal is called. It takes no privileges.
+func Deafen(t testing.TB, socket *net.TCPConn) (heal func()) {
 	control := func(set func(fd int) error) {
 		raw, err := socket.SyscallConn()
 		if err != nil {

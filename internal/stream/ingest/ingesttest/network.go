@@ -139,8 +139,8 @@ func (node *Node) BreakLinks() {
 	}
 }
 
-// Patience implements sequence.Dialer.
-func (node *Node) Patience() time.Duration { return SilentAfter }
+// RoundTripTimeout implements sequence.Dialer.
+func (node *Node) RoundTripTimeout() time.Duration { return SilentAfter }
 
 // Dial implements sequence.Dialer.
 func (node *Node) Dial(broker int32, writer sequence.Receiver) sequence.Link {

@@ -21,10 +21,10 @@ def send(c, value):
 def scene(lab):
     c = Cluster(lab).start()
     c.client("topic", "create", "t")
-    images = lambda: {name for name in c.store.objects("backups/") if name.endswith(".entries")}
-    before = images()
+    logObjects = lambda: {name for name in c.store.objects("backups/") if name.endswith(".entries")}
+    before = logObjects()
     send(c, b"first")
-    until(lambda: images() - before, 20)  # the next image of entries is then five seconds away
+    until(lambda: logObjects() - before, 20)  # the next log object of entries is then five seconds away
     segments = set(c.store.objects("log/"))
     lost = send(c, b"second")
     kill(*c.workers, *c.members)

@@ -1,0 +1,35 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+)
+
+// maxQuietStreak is several calls' timeouts, and less than the lag that tables promise.
+const maxQuietStreak = 10 * time.Second
+
+// A FailureStreak decides when the failures of work that is tried again are worth a line in the log.
+//
+// A call that times out now and then is part of a healthy cluster's life on a busy machine,
+// and the next try makes it good. The zero FailureStreak is ready, and may be shared.
+type FailureStreak struct {
+	failingSince atomic.Pointer[time.Time]
+}
+
+// Persists takes the outcome of each try, the good ones too. It reports whether that is
+// an error which waiting does not cure, or the work has failed for some time without a success.
+func (p *FailureStreak) Persists(err error) bool {
+	if err == nil {
+		p.failingSince.Store(nil)
+		return false
+	}
+	if !errors.Is(err, ErrUnknown) && !errors.Is(err, context.DeadlineExceeded) {
+		return true
+	}
+	now := time.Now()
+	p.failingSince.CompareAndSwap(nil, &now)
+	since := p.failingSince.Load()
+	return since != nil && now.Sub(*since) >= maxQuietStreak
+}

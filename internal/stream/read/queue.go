@@ -1,0 +1,137 @@
+package read
+
+// Loading a late consumer's blocks in the order in which they were written.
+//
+// A segment has a block of each lane, and one GET can bring them all. But each partition gets the same number of bytes
+// in a reply, so quiet ones run ahead of busy ones. If each loads for itself, every block takes a GET of its own, and is
+// evicted and loaded again for the partitions that follow. A busy broker gets blocks faster than it can load them that way.
+//
+// So the walks only list the blocks that they come to. The fetch then loads the oldest, up to a share of the cache,
+// and a partition that is further on waits for the others. Nothing that is in memory is ever held back.
+// See journal/catching-up-in-step.md.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+const (
+	// A fetch's blocks take at most this share of each cache, so that a few late consumers fit side by side.
+	queueShare = 4
+	// A partition waits only for those that are at most maxLead behind it. Beyond that, another share begins.
+	maxLead = 20 * time.Second
+)
+
+// A blockQueue is the blocks that the walks of one collect have come to, loaded or not, but for the fresh ones.
+type blockQueue struct {
+	blocks []queuedBlock
+	places map[blockID]int // in blocks
+}
+
+type blockID struct {
+	cache    *cache
+	lane     lane.ID
+	position lane.Position
+}
+
+type queuedBlock struct {
+	entry       *lane.Entry
+	cache       *cache
+	paced       bool
+	demand      demand
+	lookedAhead bool // see lookAheadForLane
+}
+
+func (q *blockQueue) reset() {
+	q.blocks = q.blocks[:0]
+	clear(q.places)
+}
+
+// enqueue lists p's block, and reports whether this walk is the first to come to it.
+// The result is valid until the next call.
+func (w *walk) enqueue(p *piece, c *cache) (_ *queuedBlock, first bool) {
+	q, id := &w.queue, blockID{c, w.place.lane, p.entry.Position}
+	place, listed := q.places[id]
+	if !listed {
+		if q.places == nil {
+			q.places = map[blockID]int{}
+		}
+		place = len(q.blocks)
+		q.places[id] = place
+		q.blocks = append(q.blocks, queuedBlock{entry: p.entry, cache: c, paced: p.paced, demand: demand{anyone, ahead}})
+	}
+	if w.next == w.from {
+		q.blocks[place].demand = demand{w.pinner(), needed}
+	}
+	return &q.blocks[place], !listed
+}
+
+// loadQueued begins to load the oldest of the listed blocks. Those of one segment are asked for together, and so share a GET.
+func (f *fetch) loadQueued() {
+	if len(f.queue.blocks) == 0 {
+		return
+	}
+	slices.SortFunc(f.queue.blocks, func(a, b queuedBlock) int { return cmp.Compare(a.entry.TimeMs, b.entry.TimeMs) })
+
+	// The caches are apart, so a partition that is nearly on time never waits for one that is far behind.
+	tailFits := f.loadOldest(f.r.tail)
+	replayFits := f.loadOldest(f.r.replay)
+	if !tailFits || !replayFits {
+		// The next collect must list them all again, or it would find room for what was left out.
+		for i := range f.cursors {
+			f.cursors[i].lookedAhead = false
+		}
+	}
+}
+
+// loadOldest does that for one cache, and reports whether all of its blocks were within the share.
+func (f *fetch) loadOldest(c *cache) (fits bool) {
+	refused := false
+	load := func(b queuedBlock) {
+		p := piece{entry: b.entry, paced: b.paced}
+		// After a refusal, smaller blocks would still get in, each with a GET of its own.
+		if refused && b.demand.rank == ahead || c.has(p.key()) {
+			return
+		}
+		if c.ask(&p, b.demand, f.now).unit == nil {
+			refused = true
+			f.noteShutOut(&p, c, b.demand)
+		}
+	}
+
+	fits = true
+	var shareBeganMs int64
+	var room int
+	var ofStalled []queuedBlock
+	stalled := map[lane.ID]bool{} // by each lane's oldest block
+	for _, b := range f.queue.blocks {
+		if b.cache != c {
+			continue
+		}
+		if isFirst := len(stalled) == 0; isFirst || b.entry.TimeMs-shareBeganMs > maxLead.Milliseconds() {
+			shareBeganMs = b.entry.TimeMs
+			room = c.budget / queueShare
+		}
+		if room <= 0 && !f.longAway {
+			fits = false
+			continue
+		}
+		if _, seen := stalled[b.entry.Lane]; !seen {
+			stalled[b.entry.Lane] = f.r.isStalled(c, blockKey(b.entry.Block), f.now)
+		}
+		if stalled[b.entry.Lane] {
+			ofStalled = append(ofStalled, b)
+			continue
+		}
+		room -= b.entry.BlockBytes + unitOverhead
+		load(b)
+	}
+	// A lane that does not move on holds up no other, and gets the room that they leave.
+	for _, b := range ofStalled {
+		load(b)
+	}
+	return fits
+}

@@ -1,0 +1,179 @@
+package latest
+
+// Keeping the floor up with the table, and clearing files so that their rows may leave.
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/base/wake"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// lanesAtOnce bounds one read of the catalog.
+const lanesAtOnce = 64
+
+// An advance makes the floor of a later root. That may read much of the table, so refreshes go on meanwhile.
+type advance struct {
+	cancel  context.CancelFunc
+	done    chan struct{}
+	cleared map[string]bool // once the floor is published; nil if none were asked for
+
+	// These are set by the time that done is closed.
+	floor floor
+	err   error
+}
+
+// tendFloor is for a view that has read all of its table, so that it knows whether keys have moved.
+func (v *view) tendFloor(ctx context.Context) error {
+	if v.advance != nil {
+		select {
+		case <-v.advance.done:
+			return v.endAdvance(ctx)
+		default:
+			return nil
+		}
+	}
+	t := v.Topics.Current().ByID(v.topic)
+	if t == nil || t.Partitions == 1 {
+		return nil
+	}
+	var cleared map[string]bool
+	var settled index.Offsets
+	if v.floor != nil {
+		settled = slices.Clone(v.floor.Settled)
+	}
+	// The first clearance is unasked, so that the root names a floor as soon as there is one.
+	if v.wantsClearance.Swap(false) || v.clearance.Load().Files == nil {
+		files, err := v.clearable(ctx, t)
+		if err != nil {
+			return err
+		}
+		cleared = map[string]bool{}
+		for _, file := range files {
+			cleared[file.Object] = true
+			for _, run := range file.Runs {
+				settled = settled.Raised(run.Partition, run.End) // unless keys have moved
+			}
+		}
+	}
+
+	isSound := v.floor != nil && v.floor.name == v.stored.Floor && v.floor.Lapsed == ""
+	moved := v.stored.Moved || v.floor != nil && v.floor.Moved
+	if moved && (!isSound || !bytes.Equal(v.floor.Root, encodeRoot(v.table.Root))) {
+		v.beginAdvance(ctx, cleared)
+		return nil
+	}
+	if !moved && (!isSound || hasRisen(v.floor.Settled, settled)) {
+		if err := v.publishFloor(ctx, v.floorName(), floor{Settled: settled}); err != nil {
+			return err
+		}
+	}
+	v.grant(cleared)
+	return nil
+}
+
+// settleFloor is for a rebuild, which must know all that is buried before it reads on.
+func (v *view) settleFloor(ctx context.Context, next *index.Latest) error {
+	if v.floor == nil || !v.floor.Moved {
+		return nil
+	}
+	if !bytes.Equal(v.floor.Root, encodeRoot(v.table.Root)) {
+		v.stopAdvance()
+		v.beginAdvance(ctx, nil)
+		if err := v.endAdvance(ctx); err != nil {
+			return err
+		}
+	}
+	next.Floor = v.stored.Floor
+	next.Moved = true
+	v.keys.drop(v.isBuried)
+	return nil
+}
+
+func (v *view) floorName() string {
+	if v.floor == nil {
+		return ""
+	}
+	return v.floor.name
+}
+
+func (v *view) beginAdvance(ctx context.Context, cleared map[string]bool) {
+	a := &advance{done: make(chan struct{}), cleared: cleared}
+	ctx, a.cancel = context.WithCancel(ctx)
+	from, root := v.floor, v.table.Root
+	go func() {
+		defer wake.Notify(v.nudges)
+		defer close(a.done)
+		a.floor, a.err = v.floorAt(ctx, from, root)
+	}()
+	v.advance = a
+}
+
+// endAdvance waits for it, and publishes its floor.
+func (v *view) endAdvance(ctx context.Context) error {
+	a := v.advance
+	<-a.done
+	v.stopAdvance()
+	if a.err != nil {
+		return a.err
+	}
+	if err := v.publishFloor(ctx, v.floorName(), a.floor); err != nil {
+		return err
+	}
+	v.grant(a.cleared)
+	return nil
+}
+
+func (v *view) stopAdvance() {
+	if v.advance != nil {
+		v.advance.cancel()
+		<-v.advance.done
+		v.advance = nil
+	}
+}
+
+// grant has the floor's clearance take effect. Without files, it keeps those of the last one.
+func (v *view) grant(files map[string]bool) {
+	if files == nil {
+		files = v.clearance.Load().Files
+	}
+	v.clearance.Store(&index.Clearance{Floor: v.floor.name, Files: files, Settled: v.floor.Settled})
+}
+
+// clearable returns the table's files, but for those that are later than an event which it lacks.
+// A band can trail the others, and a row of it that came after its key's tombstone had left would never be buried.
+func (v *view) clearable(ctx context.Context, t *topic.Topic) ([]*index.Node, error) {
+	log, lackedMs := lane.Log{Catalog: v.Catalog, Store: v.Store}, int64(math.MaxInt64)
+	for shares := range slices.Chunk(t.Shares(), lanesAtOnce) {
+		var queries []lane.Query
+		for _, share := range shares {
+			queries = append(queries, lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), v.table.Root.Folded(share.Lane))})
+		}
+		backlogs, err := log.Backlogs(ctx, v.revision, queries...)
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range backlogs {
+			if b.Offsets() > 0 {
+				lackedMs = min(lackedMs, b.First.TimeMs)
+			}
+		}
+	}
+	files, err := v.filesOf(ctx, v.table.Root)
+	return slices.DeleteFunc(files, func(n *index.Node) bool { return n.MaxCommit >= lackedMs }), err
+}
+
+// encodeRoot leaves out what changes while the files do not.
+func encodeRoot(root *index.Root) []byte {
+	bare := *root
+	bare.Iceberg = snapshot.State{}
+	bare.Commits = 0
+	bare.Floor = ""
+	return bare.Encode()
+}

@@ -1,0 +1,36 @@
+package latest
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/state/erasure"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/test/golden"
+)
+
+var sampleFloor = floor{
+	Moved: true, Root: []byte("root"), Buried: erasure.Set{{Partition: 1, First: 2, End: 5}},
+	Settled: index.Offsets{0, 1}, Left: index.Offsets{3, 1}, Lapsed: "why",
+}
+
+func TestAStoredFloorStaysReadable(t *testing.T) {
+	var got floor
+	err := floorFormat.Unmarshal(golden.File(t, "floor.v1", floorFormat.Marshal(sampleFloor)), &got)
+	if err != nil || !reflect.DeepEqual(got, sampleFloor) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzDecodeFloor(f *testing.F) {
+	f.Add(must(floorFormat.Open(floorFormat.Marshal(sampleFloor))))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var got floor
+		if floorFormat.Unmarshal(floorFormat.Seal(payload), &got) != nil {
+			return
+		}
+		if err := floorFormat.Unmarshal(floorFormat.Marshal(got), new(floor)); err != nil {
+			t.Errorf("it decodes, but not after encoding: %v", err)
+		}
+	})
+}
