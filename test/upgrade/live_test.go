@@ -26,7 +26,7 @@ import (
 )
 
 // runnable are the earlier releases that `make tools` builds, one for each format level.
-var runnable = []string{"0abc5be", "ea5e78b", "ed0a052", "8a7b0f7", "1a001b9"}
+var runnable = []string{"0abc5be", "ea5e78b", "ed0a052", "8a7b0f7", "1a001b9", "0e9b042"}
 
 func TestAnUpgradeUnderLoadFailsNoProducerAndLosesNothing(t *testing.T) {
 	t.Parallel()

@@ -21,5 +21,5 @@ const (
 	// Oldest is the level of the oldest release that is supported.
 	Oldest Level = 1
 	// Newest is the level at which this program serves, and the highest that it can read.
-	Newest Level = 6
+	Newest Level = 7
 )

@@ -20,10 +20,10 @@ type step struct {
 // stepsBeforeThePause run beside the earlier release, so they write nothing that it cannot read.
 // One that fails refuses the upgrade. They are left out for a cluster that was restored.
 var stepsBeforeThePause = []step{
-	{"check that the store has conditional writes", 5, (*migration).checkStore},
+	{"check that the store has conditional writes", 6, (*migration).checkStore},
 	{"check that the tables are of a supported release", 1, (*migration).checkTables},
 	{"read the tables' indexes ahead", 1, (*migration).readIndexesAhead},
-	{"take a backup", 5, (*migration).takeBackup},
+	{"take a backup", 6, (*migration).takeBackup},
 }
 
 // stepsInThePause run while nobody serves. Together they have a few seconds at 20,000 partitions,
@@ -31,11 +31,11 @@ var stepsBeforeThePause = []step{
 // fail them, since no repair can run before the pause is over. The exception is a lane's
 // entry or checkpoint that the bucket lacks too, without which offsets could be given out twice.
 var stepsInThePause = []step{
-	{"record the new level in the bucket", 5, (*migration).markBucket},
+	{"record the new level in the bucket", 6, (*migration).markBucket},
 	{"give each band one commit order", 3, (*migration).joinLanes},
 	{"keep the earlier release from reading any lane", 3, (*migration).markLanes},
 	{"keep the rows that have left the stream", 1, (*migration).keepRowsBelowStarts},
-	{"store the first log object of the new level", 5, (*migration).storeLogObject},
+	{"store the first log object of the new level", 6, (*migration).storeLogObject},
 }
 
 // stepsAfterThePause run beside this release's nodes. What those do by themselves needs no step:
@@ -43,10 +43,10 @@ var stepsInThePause = []step{
 var stepsAfterThePause = []step{
 	{"give the generations checksums", 4, (*migration).sealGenerations},
 	{"put each table's log start offsets into its root", 2, (*migration).copyStarts},
-	{"copy the spills that tables lack", 5, (*migration).copySpills},
+	{"copy the spills that tables lack", 6, (*migration).copySpills},
 	{"record the order of the events that tables lack", 5, (*migration).recordOrder},
 	{"record where earlier restores left the history", 3, (*migration).recordForks},
-	{"store a log object of the result", 5, (*migration).storeLogObject},
+	{"store a log object of the result", 6, (*migration).storeLogObject},
 }
 
 // checkStore keeps a cluster from a level at which no broker would run on its store.
