@@ -92,10 +92,7 @@ func newKeyReader(l Layout, tree *column.Tree, vectors []column.Vector) (*keyRea
 	}
 	k := &keyReader{vector: &vectors[node.Lo], schemas: map[SchemaName]*compiledKey{}}
 	for _, schema := range l.Keys {
-		compiled := &compiledKey{KeySchema: schema}
-		for i := range schema.Parts {
-			compiled.parts = append(compiled.parts, &compiledKey{KeySchema: KeySchema{ID: schema.ID, Layout: &schema.Parts[i]}})
-		}
+		compiled := newCompiledKey(schema)
 		k.schemas[SchemaName{ID: schema.ID}] = compiled
 		for _, guid := range schema.GUIDs {
 			k.schemas[SchemaName{GUID: guid}] = compiled
