@@ -1,6 +1,6 @@
 # A member's repeat of its last commit is confirmed, and undoes nothing
 
-**Status:** stands.
+**Status:** stands, but not in transactions, where [a repeat is staged or refused](bugs/an-aborted-offset-passes-for-a-repeat.md).
 
 **The bug that led to it.** A standby that committed all it had read failed every commit.
 

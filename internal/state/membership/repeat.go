@@ -41,3 +41,14 @@ func (r *Roster) NoteRepeat(memberID string, c Committed, topics *topic.Set) {
 	i, _ := slices.BinarySearchFunc(kept, c, byPartition)
 	s.Repeats = slices.Insert(kept, i, c)
 }
+
+// OutdateRepeat is for a commit that has been stored. No other for its partition is the member's last any more.
+func (r *Roster) OutdateRepeat(memberID string, c Committed) {
+	s := r.seats[memberID]
+	if s == nil {
+		return
+	}
+	if i, found := slices.BinarySearchFunc(s.Repeats, c, byPartition); found && s.Repeats[i] != c {
+		s.Repeats = slices.Delete(slices.Clone(s.Repeats), i, i+1)
+	}
+}

@@ -66,7 +66,7 @@ func (c *Coordinator) BeginCommits(batch ...Commit) []Outcome {
 		if i > 0 && commit.hasShapeOf(&batch[i-1]) {
 			p.previous = &pending[i-1]
 		}
-		p.call = call{ctx: commit.Context, group: commit.Group, run: p.decide}
+		p.call = call{ctx: commit.Context, group: commit.Group, run: p.decide, needsOffsets: true}
 		if commit.In != nil {
 			p.call.ticket = commit.In.Ticket()
 		}
@@ -187,8 +187,11 @@ func (g *group) admitCommit(now time.Time, commit *Commit) error {
 	if err := g.checkAge(commit); err != nil {
 		return err
 	}
+	if err := g.checkSettled(); err != nil {
+		return err
+	}
 	if commit.planned != nil {
-		return g.admitMove(commit.planned)
+		return g.admitMove(commit)
 	}
 	if g.continuesSeeks(commit) {
 		return nil
@@ -267,14 +270,19 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 		stray := unheld.Has(p.Topic, p.Index)
 		consumed := !stray || subscribed()[o.Topic] || g.wasConsumed(commit.MemberID, p, o)
 		mayUndo := taken.Has(p.Topic, p.Index) || m != stays && stray && consumed
-		if mayUndo && g.noteRepeat(commit.MemberID, p, o) {
+		repeats := mayUndo && g.noteRepeat(commit.MemberID, p, o)
+		if commit.In != nil {
+			if repeats && (m != stays || g.Offsets.IsStagedByOthers(p, commit.In.Ticket())) {
+				errs[i] = kerr.IllegalGeneration // as for a lost partition of an incremental member: the client aborts
+			} else {
+				errs[i] = g.stage(now, commit, p, o, consumed)
+			}
+			continue
+		}
+		if repeats {
 			// It waits for the bucket to have what has taken its place.
 			stored[i].Offset, _ = g.Offsets.Get(p)
 			g.willCommit(p, stored[i].Offset)
-			continue
-		}
-		if commit.In != nil {
-			errs[i] = g.stage(now, commit, p, o, consumed)
 			continue
 		}
 		g.willCommit(p, o.Offset)

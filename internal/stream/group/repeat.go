@@ -5,6 +5,7 @@ package group
 //
 // To store that again would undo the new owner's commits, and to refuse it would fail each of the application's from then on.
 // But it was stored once, so like a producer's retry it is confirmed and has no second effect.
+// In a transaction nothing is confirmed without being staged, so there a repeat that would undo something is refused.
 // See journal/repeated-commits.md.
 
 import (
@@ -17,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -34,8 +36,10 @@ const (
 // An author is a member, with what it last committed for a partition.
 type author struct {
 	member string
-	membership.Committed
-	consumed bool // the group was reading the topic when the member first committed that
+	// stored is its last offset that has counted. sent is its last of all, which may be only staged, or aborted.
+	stored, sent membership.Committed
+	ticket       lane.Ticket // under which sent was staged, if it was
+	consumed     bool        // the group was reading the topic when the member first committed that
 }
 
 // authors holds who committed for each partition, the latest first. It goes by names, and so outlasts a topic.
@@ -49,13 +53,13 @@ func committed(p groupstore.Partition, o groupstore.Offset) membership.Committed
 	return membership.Committed{Topic: p.Topic, Index: p.Index, At: o.At, Metadata: crc32.ChecksumIEEE([]byte(o.Metadata))}
 }
 
-func (a *authors) last(p Partition, member string) (_ membership.Committed, known bool) {
+func (a *authors) last(p Partition, member string) (_ author, known bool) {
 	for _, by := range a.of[p] {
 		if by.member == member {
-			return by.Committed, true
+			return by, true
 		}
 	}
-	return membership.Committed{}, false
+	return author{}, false
 }
 
 func (a *authors) note(p Partition, latest author, topics *topic.Set) {
@@ -72,7 +76,27 @@ func (a *authors) note(p Partition, latest author, topics *topic.Set) {
 
 // noteAuthor records a member's commit for a name. The topic of p is zero if it was a deleted one.
 func (g *group) noteAuthor(member string, p groupstore.Partition, o Offset, consumed bool) {
-	g.authors.note(o.Partition, author{member, committed(p, o.Offset), consumed}, g.topics)
+	named := committed(p, o.Offset)
+	g.authors.note(o.Partition, author{member: member, stored: named, sent: named, consumed: consumed}, g.topics)
+	g.Roster.OutdateRepeat(member, named)
+}
+
+// noteStager is noteAuthor for a staged offset, which is not its member's last commit until noteSettled.
+func (g *group) noteStager(commit *Commit, p groupstore.Partition, o Offset, consumed bool) {
+	last, _ := g.authors.last(o.Partition, commit.MemberID)
+	latest := author{member: commit.MemberID, stored: last.stored, sent: committed(p, o.Offset), ticket: commit.In.Ticket(), consumed: consumed}
+	g.authors.note(o.Partition, latest, g.topics)
+}
+
+// noteSettled is for an offset that a transaction has committed.
+func (g *group) noteSettled(p groupstore.Partition, o Offset) {
+	named := committed(p, o.Offset)
+	for i, by := range g.authors.of[o.Partition] {
+		if by.sent == named && g.fates[by.ticket] == lane.Committed {
+			g.authors.of[o.Partition][i].stored = named
+			g.Roster.OutdateRepeat(by.member, named)
+		}
+	}
 }
 
 // wasConsumed reports whether a member repeats its last commit, and the group was reading the topic at that or a later one.
@@ -83,7 +107,7 @@ func (g *group) wasConsumed(member string, p groupstore.Partition, o Offset) boo
 	for _, by := range g.authors.of[o.Partition] {
 		consumed = consumed || by.consumed
 		if by.member == member {
-			return consumed && by.Committed == named
+			return consumed && by.stored == named
 		}
 	}
 	return noted
@@ -97,7 +121,7 @@ func (g *group) noteRepeat(member string, p groupstore.Partition, o Offset) bool
 	}
 	named := committed(p, o.Offset)
 	last, _ := g.authors.last(o.Partition, member)
-	if named != last && named != committed(p, stored) {
+	if named != last.stored && named != committed(p, stored) {
 		return g.Roster.Repeats(member, named)
 	}
 	g.Roster.NoteRepeat(member, named, g.topics)
@@ -112,7 +136,7 @@ func (g *group) leftOver(ctx context.Context, commit *Commit) (map[Partition]boo
 	for _, o := range commit.Offsets {
 		p, exists := o.resolve(g.topics)
 		last, known := g.authors.last(o.Partition, commit.MemberID)
-		if exists && known && last.Topic != p.Topic && last.At == o.At {
+		if exists && known && last.sent.Topic != p.Topic && last.sent.At == o.At {
 			suspects = append(suspects, o)
 			ends = append(ends, read.Seek{Topic: g.topics.ByID(p.Topic), Partition: p.Index, Timestamp: read.Latest})
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -36,6 +37,7 @@ type world struct {
 	clock   func() time.Time
 	events  int64        // in each partition
 	limits  *limit.Guard // of the next broker
+	ledger  *toldLedger
 
 	catalogLog  CatalogLog     // likewise
 	recordStore objstore.Store // likewise
@@ -89,7 +91,7 @@ func must[T any](v T, err error) T {
 
 func simulate(t *testing.T, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{T: t, catalog: catalog.NewMemory(), store: objstore.NewMemory(), clock: time.Now}
+		w := &world{T: t, catalog: catalog.NewMemory(), store: objstore.NewMemory(), clock: time.Now, ledger: &toldLedger{fates: txn.Fates{}}}
 		w.topics = must(topic.Open(t.Context(), w.catalog, must(cluster.Join(t.Context(), w.catalog, w.store)), slog.Default()))
 		must(w.topics.Create(t.Context(), topic.Spec{Name: "t", Partitions: 4}))
 		test(w)
@@ -107,6 +109,7 @@ func (w *world) start(sight sight) *broker {
 	router := route.New(routing)
 	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router, new(atomic.Pointer[time.Time])}, Limits: w.limits, Retention: time.Hour, Now: w.clock, Logger: log}
 	cfg.Reader = w
+	cfg.Ledger = w.ledger
 	cfg.CatalogLog = w.catalogLog
 	cfg.Store = w.recordStore
 

@@ -32,9 +32,10 @@ type Requester struct {
 	CheckWanted func() error
 }
 
-// An order asks a coordinator for a Move. Without one, it asks for a Stamp.
+// An order asks a coordinator for a Move, or to Settle a group. Without either, it asks for a Stamp.
 type order struct {
-	Move *group.Move `json:"move,omitempty"`
+	Settle string      `json:"settle,omitempty"`
+	Move   *group.Move `json:"move,omitempty"`
 	// With these the coordinator acts as the user, so a revocation stops its commit.
 	Token  string `json:"token,omitempty"`
 	Remote string `json:"remote,omitempty"`
@@ -42,14 +43,31 @@ type order struct {
 
 // An outcome is the reply to an order that was carried out, or surely was not.
 type outcome struct {
-	Stamp   group.Stamp `json:"stamp"`
-	Active  bool        `json:"active,omitempty"`
-	Late    bool        `json:"late,omitempty"`
-	Denied  bool        `json:"denied,omitempty"`
-	Refusal string      `json:"refusal,omitempty"`
+	Stamp         group.Stamp `json:"stamp"`
+	Active        bool        `json:"active,omitempty"`
+	InTransaction bool        `json:"in_transaction,omitempty"`
+	Late          bool        `json:"late,omitempty"`
+	Denied        bool        `json:"denied,omitempty"`
+	Refusal       string      `json:"refusal,omitempty"`
 }
 
 var errLate = errors.New("nothing was changed, since the group or its coordinator changed while the request was on its way; try again")
+
+// settledPosition returns a position to plan from. Settling changes a group's revision, so that comes first.
+func (s *Service) settledPosition(ctx context.Context, name string) (*group.Position, error) {
+	position, err := s.cfg.Groups.ReadPosition(ctx, name)
+	if err != nil || !position.Unsettled {
+		return position, err
+	}
+	coordinators, err := s.cfg.Groups.Find(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.send(ctx, coordinators[0], order{Settle: name}); err != nil {
+		return nil, fmt.Errorf("nothing was changed, since the group's coordinator does not answer: %w", err)
+	}
+	return s.cfg.Groups.ReadPosition(ctx, name)
+}
 
 // Apply carries out a Plan, wholly or not at all. It fails with ErrActive if the group has
 // members, or has changed since the plan. So an order that is held up cannot undo a later commit.
@@ -71,6 +89,8 @@ func (s *Service) Apply(ctx context.Context, who Requester, plan *Plan) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("the group may or may not have moved, so look at it before trying again: %w", err)
+	case result.InTransaction:
+		return fmt.Errorf("%w; a transaction that has sent offsets for it must first end or time out", ErrActive)
 	case result.Active:
 		return fmt.Errorf("%w; stop its consumers first", ErrActive)
 	case result.Late:
@@ -116,6 +136,11 @@ func (s *Service) obey(ctx context.Context, request []byte) ([]byte, error) {
 	if err := json.Unmarshal(request, &o); err != nil {
 		return nil, err
 	}
+	if o.Settle != "" {
+		if err := s.cfg.Groups.Settle(ctx, o.Settle); err != nil {
+			return nil, err
+		}
+	}
 	if o.Move == nil {
 		return json.Marshal(outcome{Stamp: s.cfg.Groups.Stamp()})
 	}
@@ -128,6 +153,7 @@ func (s *Service) obey(ctx context.Context, request []byte) ([]byte, error) {
 		return nil, err
 	case errors.Is(err, group.ErrInUse):
 		result.Active = true
+		result.InTransaction = errors.Is(err, group.ErrInTransaction)
 	case errors.Is(err, kerr.NotCoordinator), errors.Is(err, kerr.CoordinatorLoadInProgress):
 		result.Late = true
 	case revoked, errors.Is(err, access.ErrDenied), errors.Is(err, ErrDenied):
