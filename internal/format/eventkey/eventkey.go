@@ -42,7 +42,7 @@ func NewDecoder(find func(shred.SchemaName) *shred.KeySchema) *Decoder {
 func Among(schemas []shred.KeySchema) func(shred.SchemaName) *shred.KeySchema {
 	return func(name shred.SchemaName) *shred.KeySchema {
 		for i := range schemas {
-			if schemas[i].ID == name.ID || slices.Contains(schemas[i].GUIDs, name.GUID) {
+			if schemas[i].ID == name.ID || name.ID == 0 && slices.Contains(schemas[i].GUIDs, name.GUID) {
 				return &schemas[i]
 			}
 		}

@@ -24,12 +24,8 @@ func newDecoder(t testing.TB) *Decoder {
 		{ID: 5, Type: shred.Protobuf, Text: `syntax = "proto3"; message Key { int64 id = 1; }`},
 		{ID: 6, Type: shred.JSON, Text: `{}`},
 	} {
-		var guids []uuid.UUID
-		if s.GUID != uuid.Nil {
-			guids = append(guids, s.GUID)
-		}
 		var err error
-		if layout, err = evolve.WithKey(layout, s, layout.Version+1, guids...); err != nil {
+		if layout, err = evolve.WithKey(layout, s, layout.Version+1, s.GUID); err != nil {
 			t.Fatal(err)
 		}
 	}
