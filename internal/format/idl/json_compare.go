@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/tarnhq/tarn/internal/base/pattern"
 )
 
 const (
@@ -24,7 +26,8 @@ type jsonWalk struct {
 	open  map[string]bool // goals under way: a recursive schema meets them again
 
 	sizes    map[*jsonSchema]int
-	patterns map[string]compiledPattern
+	patterns map[string]*pattern.Pattern
+	matcher  pattern.Matcher
 }
 
 // A goal is to prove that the writer's values pass the reader. All of the writer's
@@ -45,7 +48,7 @@ func compareJSON(reader, writer *Schema) problems {
 }
 
 func compareJSONRoots(reader, writer *jsonSchema) problems {
-	w := jsonWalk{open: map[string]bool{}, sizes: map[*jsonSchema]int{}, patterns: map[string]compiledPattern{}}
+	w := jsonWalk{open: map[string]bool{}, sizes: map[*jsonSchema]int{}, patterns: map[string]*pattern.Pattern{}}
 	p := w.compare("#", reader, writer)
 	if w.exhausted() {
 		return problems{"the schemas are too intricate to compare"}

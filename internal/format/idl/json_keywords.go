@@ -190,7 +190,7 @@ func (w *jsonWalk) property(n *jsonSchema, name string) (found []*jsonSchema, un
 		switch {
 		case w.matches(pattern, name):
 			found = append(found, n.member("patternProperties", pattern))
-		case w.patterns[pattern].expression == nil:
+		case w.patterns[pattern] == nil:
 			unsure = append(unsure, pattern)
 		}
 	}

@@ -1,9 +1,10 @@
 package idl
 
 import (
-	"regexp"
-	"regexp/syntax"
+	"errors"
 	"slices"
+
+	"github.com/tarnhq/tarn/internal/base/pattern"
 )
 
 const (
@@ -12,8 +13,8 @@ const (
 	maxJSONWork = 3_000_000
 	// patternByteWork is what a byte of a pattern may cost to parse, as in \pL.
 	patternByteWork = 100
-	// instructionWork is what a pattern's instruction costs to compile.
-	instructionWork = 32
+	// weightWork is what a unit of a pattern's weight costs to compile.
+	weightWork = 4
 )
 
 // spend counts work, and reports whether the walk may go on.
@@ -59,49 +60,31 @@ func (n *jsonSchema) ownSize() int {
 	return size
 }
 
-// A compiledPattern has no expression if its pattern is not one of Go's.
-type compiledPattern struct {
-	expression   *regexp.Regexp
-	instructions int
-}
-
 // matches reports whether a pattern of patternProperties applies to a name.
-func (w *jsonWalk) matches(pattern, name string) bool {
-	compiled, known := w.patterns[pattern]
+func (w *jsonWalk) matches(source, name string) bool {
+	compiled, known := w.patterns[source]
 	if !known {
-		compiled = w.compile(pattern)
-		w.patterns[pattern] = compiled
+		compiled = w.compile(source)
+		w.patterns[source] = compiled
 	}
-	work := (len(pattern) + compiled.instructions*(1+len(name))) / stepBytes
-	return w.spend(1+work) && compiled.expression != nil && compiled.expression.MatchString(name)
+	if !w.spend(1+len(source)/stepBytes) || compiled == nil {
+		return false
+	}
+	return w.spend(compiled.Steps(name)/stepBytes) && w.matcher.Matches(compiled, name)
 }
 
-func (w *jsonWalk) compile(pattern string) (compiled compiledPattern) {
-	if !w.spend(len(pattern) * patternByteWork) {
-		return compiled
+// compile returns nil for a pattern that is not one of Go's, or that the walk cannot afford.
+func (w *jsonWalk) compile(source string) *pattern.Pattern {
+	if !w.spend(len(source) * patternByteWork) {
+		return nil
 	}
-	tree, err := syntax.Parse(pattern, syntax.Perl)
-	if err != nil {
-		return compiled
-	}
-	compiled.instructions = countInstructions(tree)
-	if w.spend(compiled.instructions * instructionWork) {
-		compiled.expression, _ = regexp.Compile(pattern) // it has just been parsed
+	affordable := (maxJSONWork - w.work) / weightWork
+	compiled, err := pattern.Part(source, affordable)
+	switch {
+	case errors.Is(err, pattern.ErrHeavy):
+		w.spend(maxJSONWork)
+	case err == nil:
+		w.spend(compiled.Weight * weightWork)
 	}
 	return compiled
-}
-
-// countInstructions estimates a compiled pattern, in which repeats are written out.
-func countInstructions(tree *syntax.Regexp) int {
-	count := 1
-	if tree.Op == syntax.OpLiteral {
-		count = len(tree.Rune)
-	}
-	for _, part := range tree.Sub {
-		count += countInstructions(part)
-	}
-	if tree.Op == syntax.OpRepeat {
-		count *= max(1, tree.Min, tree.Max)
-	}
-	return count
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"hash/fnv"
-	"regexp"
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/pattern"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -71,17 +71,17 @@ func (r *Roster) retarget(now time.Time, topics *topic.Set) {
 
 // demandsOf lists the topics that any of seats reads, in name order.
 func demandsOf(seats []*seat, topics *topic.Set) (demands []demand) {
-	patterns := map[string]*regexp.Regexp{}
+	patterns := map[string]*pattern.Pattern{}
 	for _, s := range seats {
 		if s.Pattern != "" && patterns[s.Pattern] == nil {
-			patterns[s.Pattern], _ = compile(s.Pattern) // it was checked when it came
+			patterns[s.Pattern], _ = pattern.Whole(s.Pattern) // it was checked when it came
 		}
 	}
-	var m matcher
+	var m pattern.Matcher
 	matches := map[string]bool{}
 	for _, t := range topics.All() {
-		for source, pattern := range patterns {
-			matches[source] = pattern != nil && m.matches(pattern, t.Name)
+		for source, p := range patterns {
+			matches[source] = p != nil && m.Matches(p, t.Name)
 		}
 		d := demand{topic: t}
 		for i, s := range seats {
@@ -136,10 +136,10 @@ func (s *seat) authorize(v authorization) (changed bool) {
 	listedBytes := 0
 	restricted := v.rights != nil && !v.rights.Super()
 	if restricted || len(s.Barred) > 0 {
-		pattern, _ := compile(s.Pattern) // it was checked when it came; an empty one matches no topic
-		var m matcher
+		subscribed, _ := pattern.Whole(s.Pattern) // it was checked when it came; an empty one matches no topic
+		var m pattern.Matcher
 		for _, t := range v.topics.All() {
-			if !has(s.Topics, t.Name) && !m.matches(pattern, t.Name) {
+			if !has(s.Topics, t.Name) && !m.Matches(subscribed, t.Name) {
 				continue
 			}
 			if !restricted || v.rights.Allows(access.Describe, access.Topic(t.Name)) {
