@@ -24,7 +24,7 @@ const (
 // keepsWaiting reports whether an error of a login or of the lease is no reason to hang up.
 func (c *conn) keepsWaiting(err error) bool {
 	unsure := errors.Is(err, access.ErrStale) || errors.Is(err, cluster.ErrOutOfTouch)
-	return unsure && c.client.Profile().FailsAtHangUps
+	return unsure && c.client.FailsAtHangUps()
 }
 
 // untilSure repeats a check for as long as its client keepsWaiting.

@@ -30,6 +30,8 @@ const kafkaGoFetch = 10
 type Client struct {
 	profile atomic.Pointer[Profile]
 
+	isMember, isNoConsumer atomic.Bool // see NoticeRequest
+
 	// These are set by NoticeProduce. Only the goroutine that calls it may ask about them.
 	sendsWhole bool
 	producer   record.ProducerID // KafkaJS gives each producer its own connections

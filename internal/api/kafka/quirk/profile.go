@@ -64,15 +64,14 @@ type Profile struct {
 	OutlivesReplicas bool
 	// MissesAssignments: after a heartbeat of KIP-848 has timed out, it does not ask for what the reply may have had.
 	MissesAssignments bool
-	// FailsAtHangUps: its consumer ends if two connections in a row are closed, but outlives any wait.
-	FailsAtHangUps bool
 	// DropsRepliesAtHangUps: it discards the replies that it reads together with the end of the stream.
 	DropsRepliesAtHangUps bool
 	// HidesAuthorizationMessages: it drops the message of an authorization error, and blames the ACLs.
 	HidesAuthorizationMessages bool
-	// AsksForOffsetsAgainAfter, if set, is what to say when its OffsetFetch cannot be answered just now. After
-	// NOT_COORDINATOR or COORDINATOR_NOT_AVAILABLE it would keep its partitions, and never read them.
-	AsksForOffsetsAgainAfter error
+
+	// These two are for consumers only. See role.go.
+	consumerFailsAtHangUps bool
+	memberAsksAgainAfter   error
 
 	mayBeKafkaJS bool // nothing has ruled it out
 	mayRestamp   bool // it may be KafkaJS or Sarama
@@ -129,13 +128,13 @@ func profileOf(name, version string) Profile {
 	case sarama:
 		return Profile{mayRestamp: true, isSarama: true, followsController: true, retriesByDefault: true, ceiling: saramaCeiling}
 	case kafkaPython:
-		return Profile{FailsAtHangUps: true, DropsRepliesAtHangUps: true, followsController: true, retriesByDefault: atLeast(version, 3, 0, 0), ceiling: kafkaPythonCeiling}
+		return Profile{consumerFailsAtHangUps: true, DropsRepliesAtHangUps: true, followsController: true, retriesByDefault: atLeast(version, 3, 0, 0), ceiling: kafkaPythonCeiling}
 	case tarnsTools:
 		return Profile{IgnoresMetadata: true}
 	}
 
 	// Applications can give librdkafka any name, so only those above rule it out. Every release counts this error.
-	p := Profile{CountedRefusal: kerr.NotEnoughReplicas, AsksForOffsetsAgainAfter: kerr.CoordinatorLoadInProgress}
+	p := Profile{CountedRefusal: kerr.NotEnoughReplicas, memberAsksAgainAfter: kerr.CoordinatorLoadInProgress}
 	p.MissesAssignments = true
 	p.ceiling = librdkafkaCeiling
 	p.retriesByDefault = librdkafkaSince(name, version, 0, 0)
@@ -143,7 +142,7 @@ func profileOf(name, version string) Profile {
 		// Up to 1.5.0 it never retries a storage error, and 1.5.2 and 1.5.3 do not count the retry.
 		p.CountedRefusal = kerr.KafkaStorageError
 		// Only this one also makes it look for another coordinator, but other libraries may not know it here.
-		p.AsksForOffsetsAgainAfter = kerr.KafkaStorageError
+		p.memberAsksAgainAfter = kerr.KafkaStorageError
 	}
 	p.AbortsByRenewing = librdkafkaSince(name, version, 2, 0)
 	switch {
