@@ -20,6 +20,15 @@ func TestATablesHolesAreNotShownAsEvents(t *testing.T) {
 	}
 }
 
+func TestHolesCountTowardsThePicturesOffsets(t *testing.T) {
+	first := &index.Node{Size: 1, Runs: []index.Run{{End: 100, Holes: hole.Count(hole.LostObject, 30)}}}
+	second := &index.Node{Size: 1, MinCommit: 1, Runs: []index.Run{{First: 100, End: 150}}}
+	p := picture{ends: index.Offsets{155}, chains: []index.Chain{{Nodes: []*index.Node{first, second}, Ends: index.Offsets{150}}}}
+	if got := p.row(0, 1); got.LogStart != 150 || got.End != 155 || got.Pieces[0].End != 100 || got.Pieces[1].First != 100 {
+		t.Errorf("got %+v, want files at 0 and 100, and the log from 150 to 155", got)
+	}
+}
+
 func TestTheTailDoesNotWaitForALastOffsetThatIsAHole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := tabletest.New(t, time.Minute)

@@ -20,18 +20,23 @@ const (
 
 // A row is some neighbouring partitions. Its numbers are sums over them.
 type row struct {
-	From    int32         `json:"from"`
-	To      int32         `json:"to"`
-	Start   record.Offset `json:"start"`
-	InTable record.Offset `json:"in_table"`
-	InLog   record.Offset `json:"in_log"`
-	Pieces  []piece       `json:"pieces"` // of InTable, oldest first
+	From     int32         `json:"from"`
+	To       int32         `json:"to"`
+	Start    record.Offset `json:"start"`
+	LogStart record.Offset `json:"log_start"` // holes make this more than Start and InTable
+	End      record.Offset `json:"end"`
+	InTable  record.Offset `json:"in_table"`
+	InLog    record.Offset `json:"in_log"`
+	Pieces   []piece       `json:"pieces"` // of InTable, oldest first
 }
 
 // A piece is a row's events in one table file, or with no Bytes, in several.
 type piece struct {
 	Events record.Offset `json:"events"`
 	Bytes  int64         `json:"bytes,omitempty"`
+	// First and End bound its offsets, in a row of one partition.
+	First record.Offset `json:"first"`
+	End   record.Offset `json:"end"`
 
 	commitMs int64
 }
@@ -130,6 +135,8 @@ func (p picture) row(from, to int32) row {
 				if from <= run.Partition && run.Partition < to {
 					offsets := max(run.End-max(run.First, p.starts.At(run.Partition)), 0)
 					folded += offsets
+					next.First = run.End - offsets
+					next.End = run.End
 					next.Events += min(offsets, record.Offset(run.Rows()))
 				}
 			}
@@ -143,6 +150,8 @@ func (p picture) row(from, to int32) row {
 	}
 	// A survey that was made before the topic grew lacks the new partitions.
 	r.InLog = max(r.InLog-folded, 0)
+	r.LogStart = r.Start + folded
+	r.End = r.LogStart + r.InLog
 	slices.SortStableFunc(r.Pieces, func(a, b piece) int { return cmp.Compare(a.commitMs, b.commitMs) })
 	r.Pieces = joinSlivers(r.Pieces, r.InTable)
 	return r
@@ -154,7 +163,7 @@ func joinSlivers(pieces []piece, total record.Offset) []piece {
 	left := total
 	for _, p := range pieces {
 		if last := len(joined) - 1; last >= 0 && (joined[last].Events*maxPieces < total || left*maxPieces < total) {
-			joined[last] = piece{Events: joined[last].Events + p.Events}
+			joined[last] = piece{Events: joined[last].Events + p.Events, First: min(joined[last].First, p.First), End: max(joined[last].End, p.End)}
 		} else {
 			joined = append(joined, p)
 		}

@@ -6,15 +6,13 @@ const span = (from, to) => to - from === 1 ? exact(from) : `${exact(from)}–${e
 const width = (part, whole) => ({ width: 100 * part / whole + "%" });
 
 // describe gives a single partition's offsets, and otherwise only how many there are.
-function describe(row, offset, events, where) {
-  return (row.to - row.from === 1 && events ? "Offsets " + span(offset, offset + events) : plural(events, "event")) + " in " + where;
+function describe(row, first, end, events, where) {
+  return (row.to - row.from === 1 && events ? "Offsets " + span(first, end) : plural(events, "event")) + " in " + where;
 }
 
 function tableBar(row, most) {
-  let offset = row.start;
   return h(".bar.teal", row.pieces.map(piece => {
-    const title = describe(row, offset, piece.events, piece.bytes ? "a table file of " + bytes(piece.bytes) : "several table files");
-    offset += piece.events;
+    const title = describe(row, piece.first, piece.end, piece.events, piece.bytes ? "a table file of " + bytes(piece.bytes) : "several table files");
     return h("i", { title, style: width(piece.events, most) });
   }));
 }
@@ -32,7 +30,7 @@ export function indexCard(signal, path, partitions, showFacts, follow) {
       const index = await get(`${path}/index?from=${from}&to=${to}`, signal), rows = index.rows;
       const mostTable = Math.max(...rows.map(row => row.in_table)), mostLog = Math.max(...rows.map(row => row.in_log));
       const numbers = rows[0].to - rows[0].from === 1
-        ? [["Log begins", row => exact(row.start + row.in_table)], ["Next offset", row => exact(row.start + row.in_table + row.in_log)]]
+        ? [["Log begins", row => exact(row.log_start)], ["Next offset", row => exact(row.end)]]
         : [["In table", row => count(row.in_table)], ["In log", row => count(row.in_log)]];
       showFacts(index);
       put(heading, h("span", "Partition"),
@@ -45,7 +43,7 @@ export function indexCard(signal, path, partitions, showFacts, follow) {
       }
       rows.forEach((row, i) => put(buttons[i],
         h("span.clip", span(row.from, row.to)), tableBar(row, mostTable),
-        h(".bar.amber", row.in_log > 0 && h("i", { title: describe(row, row.start + row.in_table, row.in_log, "the log"), style: width(row.in_log, mostLog) })),
+        h(".bar.amber", row.in_log > 0 && h("i", { title: describe(row, row.log_start, row.end, row.in_log, "the log"), style: width(row.in_log, mostLog) })),
         numbers.map(([, cell]) => h("span.right.dim", cell(row)))));
     });
   });
