@@ -152,7 +152,8 @@ func (t *tableAttempt) pastBlocks(ctx context.Context, band index.Band) (sources
 		inTail := t.tails[share].entries
 		trimmed := slices.DeleteFunc(slices.Clone(entries[share]), func(e *lane.Entry) bool {
 			i, found := slices.BinarySearchFunc(inTail, e.Position, func(e *lane.Entry, p lane.Position) int { return cmp.Compare(e.Position, p) })
-			return found && inTail[i].Block == e.Block // a restore gives positions anew
+			// A restore gives positions anew, and keeps its own entries without the spans that had committed.
+			return found && inTail[i].Block == e.Block && len(inTail[i].Spans) == len(e.Spans)
 		})
 		sources = append(sources, t.blocksOf(share, trimmed)...)
 	}

@@ -25,6 +25,7 @@ type Report struct {
 	LostEvents    int64          `json:"lost_events"`   // the offsets of Lost, less EarlierHoles
 	EarlierHoles  int64          `json:"earlier_holes"` // those that had no event before, at places that only the damage knew
 	LostProducers []ProducerLoss `json:"lost_producers"`
+	Aborts        []Abort        `json:"aborts"`
 
 	// Accounts are the objects that tell of the losses that this repair accepted.
 	Accounts []string `json:"accounts"`
@@ -54,6 +55,8 @@ type Loss struct {
 	Accepted  bool          `json:"accepted"` // they are a hole now
 	// Withheld says that other objects have rows here, and that some of those may be of deleted keys.
 	Withheld bool `json:"withheld,omitempty"`
+	// InDoubt says that segments may have rows here, but that nothing tells whether their transactions committed.
+	InDoubt bool `json:"in_doubt,omitempty"`
 
 	// earlierHoles counts the offsets that were holes already, here or in the
 	// object's later losses in this partition.
@@ -69,11 +72,20 @@ type ProducerLoss struct {
 	Accepted bool     `json:"accepted"`
 }
 
+// An Abort is an open transaction that has lost events. Accepting the loss aborts it.
+type Abort struct {
+	TransactionalID string `json:"transactional_id"`
+	Topic           string `json:"topic"`
+	Object          string `json:"object"`
+	Accepted        bool   `json:"accepted"`
+}
+
 func (r *Report) add(more *Report) {
 	r.Repaired = append(r.Repaired, more.Repaired...)
 	r.Unrepaired = append(r.Unrepaired, more.Unrepaired...)
 	r.Lost = append(r.Lost, more.Lost...)
 	r.LostProducers = append(r.LostProducers, more.LostProducers...)
+	r.Aborts = append(r.Aborts, more.Aborts...)
 	r.Accounts = append(r.Accounts, more.Accounts...)
 }
 
@@ -92,6 +104,7 @@ func (r *Report) finish(dryRun bool) {
 		return cmp.Or(cmp.Compare(a.Topic, b.Topic), cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.First, b.First))
 	})
 	r.LostProducers = tidy(r.LostProducers, func(a, b ProducerLoss) int { return cmp.Compare(a.Lane, b.Lane) })
+	r.Aborts = tidy(r.Aborts, func(a, b Abort) int { return cmp.Compare(a.TransactionalID, b.TransactionalID) })
 	r.Accounts = tidy(r.Accounts, strings.Compare)
 
 	r.Violations, r.LostEvents, r.EarlierHoles = len(r.Unrepaired), 0, 0
@@ -128,6 +141,8 @@ func (l Loss) String() string {
 	fate := "are gone"
 	if l.Accepted {
 		fate = "are now a hole"
+	} else if l.InDoubt {
+		fate = "are of transactions whose outcome is no longer known"
 	}
 	return fmt.Sprintf("topic %s, partition %d: offsets %d to %d %s (%s)", l.Topic, l.Partition, l.First, l.End-1, fate, l.Object)
 }
@@ -138,6 +153,14 @@ func (l ProducerLoss) String() string {
 		fate = "a batch that an earlier producer sends again may be stored twice"
 	}
 	return fmt.Sprintf("lane %d (%s): sequence numbers are gone, so %s (%s)", l.Lane, strings.Join(l.Topics, ", "), fate, l.Object)
+}
+
+func (a Abort) String() string {
+	fate := "--accept-loss aborts it"
+	if a.Accepted {
+		fate = "it is aborted"
+	}
+	return fmt.Sprintf("topic %s: the open transaction of %q has lost events, so %s (%s)", a.Topic, a.TransactionalID, fate, a.Object)
 }
 
 // Summary returns the Report for people.
@@ -156,6 +179,7 @@ func (r *Report) Summary() string {
 		fmt.Fprintf(&b, "  %d of those offsets were holes already, and are not counted\n", r.EarlierHoles)
 	}
 	list(&b, r.LostProducers)
+	list(&b, r.Aborts)
 	if len(r.Unrepaired) > 0 {
 		fmt.Fprintf(&b, "unrepaired  %d\n", len(r.Unrepaired))
 		list(&b, r.Unrepaired)

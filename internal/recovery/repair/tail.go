@@ -171,6 +171,8 @@ type step struct {
 	damaged string // the object that keeps compactors from folding it, if any
 	bytes   int
 	stray   *stray // if its entries are lost
+	// undecided are the spans for whose transactions it waits.
+	undecided []span
 
 	*rewrite // once it is made
 }
@@ -190,6 +192,9 @@ func (t *tableAttempt) planTails(ctx context.Context) error {
 		return err
 	}
 	if err := each(steps, maxParallelReads, func(steps []*step) error { return t.rewriteSteps(ctx, steps) }); err != nil || !t.settled(ctx) {
+		return err
+	}
+	if planned, err := t.planAborts(ctx, slices.Concat(steps...)); planned || err != nil {
 		return err
 	}
 
@@ -343,7 +348,7 @@ func (t *tableAttempt) cutSteps(ctx context.Context, share topic.Share) (steps [
 	for len(steps) > 0 && steps[len(steps)-1].damaged == "" {
 		steps = steps[:len(steps)-1]
 	}
-	return steps, nil
+	return steps, t.noteUndecided(ctx, steps)
 }
 
 // joinRun adds run to runs, which are in the order of their partitions.
@@ -373,7 +378,8 @@ func (t *tail) spillOf(share topic.Share, position lane.Position) string {
 // that come before one which can be taken.
 func (t *tableAttempt) rewriteSteps(ctx context.Context, steps []*step) error {
 	rewrite := func(s *step) (err error) {
-		s.rewrite, err = t.rewriteOnce(ctx, order{want: s.want, plainBytes: int64(s.bytes)}, func(bool) ([]*source, error) {
+		o := order{want: s.want, plainBytes: int64(s.bytes), unfolded: true, undecided: len(s.undecided)}
+		s.rewrite, err = t.rewriteOnce(ctx, o, func(bool) ([]*source, error) {
 			donors, err := t.donorsFor(ctx, "")
 			return append(t.blocksOf(s.share, s.entries), donors...), err
 		})
@@ -385,7 +391,7 @@ func (t *tableAttempt) rewriteSteps(ctx context.Context, steps []*step) error {
 	}
 	needed := 0
 	for i, s := range steps {
-		if s.damaged != "" && len(s.lost) > 0 && !t.AcceptLoss {
+		if len(s.undecided) > 0 || s.damaged != "" && len(s.lost) > 0 && !t.AcceptLoss {
 			break
 		} else if s.damaged != "" {
 			needed = i
@@ -397,8 +403,11 @@ func (t *tableAttempt) rewriteSteps(ctx context.Context, steps []*step) error {
 // takeSteps returns the files of a lane's steps as far as they can be taken, and the
 // position that they reach. It reports the losses of all of them.
 func (t *tableAttempt) takeSteps(steps []*step) (files []*index.Proposal, through lane.Position, _ error) {
-	blocked := t.stuck
+	blocked, awaited := t.stuck, "an earlier loss to be accepted"
 	for _, s := range steps {
+		if !blocked && len(s.undecided) > 0 {
+			blocked, awaited = true, "an open transaction to end"
+		}
 		switch {
 		case s.rewrite == nil:
 			continue // a sound one that nothing after it needs
@@ -408,9 +417,12 @@ func (t *tableAttempt) takeSteps(steps []*step) (files []*index.Proposal, throug
 		case s.damaged == "":
 			t.oldest = min(t.oldest, s.generation)
 		case blocked && len(s.lost) == 0:
-			t.unrepaired("%s is damaged; its events are safe, but wait for an earlier loss to be accepted", s.damaged)
+			t.unrepaired("%s is damaged; its events are safe, but wait for %s", s.damaged, awaited)
 			continue
 		case blocked:
+			if t.AcceptLoss && !t.DryRun {
+				t.unrepaired("%s is damaged; accepting its loss waits for %s", s.damaged, awaited)
+			}
 			t.leave(s.rewrite, s.damaged)
 			continue
 		case !t.takes(s.rewrite, s.damaged):

@@ -110,7 +110,9 @@ func (b *builder) readEarlierEntries(ctx context.Context) error {
 func (b *builder) leaveForRepairs(ctx context.Context) error {
 	var entries []*lane.Entry
 	for _, l := range b.lanes {
-		entries = append(entries, l.withSegments...)
+		for _, e := range l.withSegments {
+			entries = append(entries, b.withoutCommittedSpans(e))
+		}
 	}
 	id := b.epoch.Identity()
 	if err := backup.PutEarlierEntries(ctx, b.store, id, entries); err != nil {

@@ -42,6 +42,10 @@ type Found struct {
 	Horizon cluster.Generation
 	// GivenIgnored says that a given backup is of an earlier epoch than Root.
 	GivenIgnored bool
+	// LacksNewest says that the bucket's newest log object of keys cannot be read, or that a given backup is newer than all of those.
+	LacksNewest bool
+	// WentBack are the keys that stand alone, and that Root has at an older value or not at all.
+	WentBack []string
 	// Damaged says what was passed over, and what took its place.
 	Damaged []error
 	// Undone are the keys of topics, schemas and the like that the newest readable log object
@@ -102,6 +106,7 @@ func Find(ctx context.Context, store objstore.Store, clusterID string, given ...
 		unmet := a.unmet()
 		if len(unmet) == 0 {
 			a.finish()
+			found.LacksNewest = newest.first.Revision != found.newestListed()
 			if a != newest {
 				found.carryOver(newest)
 			}
@@ -115,6 +120,16 @@ func Find(ctx context.Context, store objstore.Store, clusterID string, given ...
 		}
 	}
 	return Found{}, errors.Join(append(found.Damaged, ErrNoBackup)...)
+}
+
+// newestListed returns the revision of the bucket's newest log object of keys, or zero.
+func (f *Found) newestListed() catalog.Revision {
+	for _, s := range f.sources {
+		if s.object != "" && !s.hasOnlyEntries() {
+			return s.revision
+		}
+	}
+	return 0
 }
 
 // passOver returns sources from the first that needs none of the unmet values. Their
@@ -297,6 +312,7 @@ func (a *assembly) finish() {
 
 	for _, key := range slices.Sorted(maps.Keys(a.lacking)) {
 		w := a.lacking[key]
+		f.WentBack = append(f.WentBack, key)
 		if w.older.Revision == 0 {
 			f.note(fmt.Errorf("no log object has a sound value of %s, so it is left out", key))
 		} else {

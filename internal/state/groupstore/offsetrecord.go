@@ -126,6 +126,8 @@ func (n Recorded) Offset(p Partition) (_ Offset, has bool) {
 type News struct {
 	Groups map[string]Recorded
 	Ledger txn.Recorded
+	// UnreadableUpTo is a revision that nothing in the damaged objects is above.
+	UnreadableUpTo catalog.Revision
 }
 
 // ReadOffsetRecords returns what the bucket's OffsetRecords add to a catalog, which is in an era and has some
@@ -176,6 +178,8 @@ func ReadOffsetRecordsIn(ctx context.Context, store objstore.Store, found []objs
 			case errors.Is(err, objstore.ErrNotFound):
 				// The catalog log has overtaken it since the listing.
 			case damage.Is(err):
+				_, ceiling, _ := ParseRecordName(object)
+				all.UnreadableUpTo = max(all.UnreadableUpTo, ceiling)
 				unreadable = append(unreadable, fmt.Errorf("%s: %w", object, err))
 			default:
 				return err
