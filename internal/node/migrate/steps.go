@@ -46,6 +46,7 @@ var stepsAfterThePause = []step{
 	{"copy the spills that tables lack", 6, (*migration).copySpills},
 	{"record the order of the events that tables lack", 5, (*migration).recordOrder},
 	{"record where earlier restores left the history", 3, (*migration).recordForks},
+	{"record whose the log buckets are", 6, (*migration).keepDeed},
 	{"store a log object of the result", 6, (*migration).storeLogObject},
 }
 
@@ -82,6 +83,11 @@ func (m *migration) storeLogObject(ctx context.Context) error {
 
 func (m *migration) sealGenerations(ctx context.Context) error {
 	return m.Cluster.SealGenerations(ctx)
+}
+
+// keepDeed needs no pause: until there is a deed, nodes and restores judge as those of level 6 did.
+func (m *migration) keepDeed(ctx context.Context) error {
+	return m.Cluster.KeepDeed(ctx)
 }
 
 func (m *migration) copySpills(ctx context.Context) error {

@@ -27,6 +27,8 @@ const (
 
 	// maxAddresses allows for a proxy beside each node. The oldest are forgotten.
 	maxAddresses = 1024
+	// maxAddressesShown is how many an error names.
+	maxAddressesShown = 3
 )
 
 var addressesFormat = envelope.Format{Tag: "AD", Version: 1}
@@ -51,8 +53,7 @@ func (c *Cluster) checkAddress(item catalog.Item) error {
 	if item.Revision == 0 || slices.ContainsFunc(own, func(address string) bool { return slices.Contains(known, address) }) {
 		return nil
 	}
-	const maxShown = 3
-	return fmt.Errorf("the bucket is known at %q, and not at %q: %w", known[:min(len(known), maxShown)], own, ErrUnknownAddress)
+	return fmt.Errorf("the bucket is known at %q, and not at %q: %w", known[:min(len(known), maxAddressesShown)], own, ErrUnknownAddress)
 }
 
 // VerifyAddress returns ErrUnknownAddress unless the cluster is known to have its bucket where c looks for it.
@@ -66,6 +67,13 @@ func (c *Cluster) VerifyAddress(ctx context.Context) error {
 
 // listAddresses adds the store's to the known ones. Unless a running node has confirmed the bucket, it checks them first.
 func (c *Cluster) listAddresses(ctx context.Context, confirmed bool) error {
+	if err := c.listAddressesInCatalog(ctx, confirmed); err != nil {
+		return err
+	}
+	return c.addAddressesToDeed(ctx)
+}
+
+func (c *Cluster) listAddressesInCatalog(ctx context.Context, confirmed bool) error {
 	retry := backoff.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
 	for {
 		item, err := catalog.Get(ctx, c.Catalog(), addressesKey)

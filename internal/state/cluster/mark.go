@@ -163,6 +163,9 @@ func (c *Cluster) MarkLightly(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkLogOwner(ctx); err != nil {
+		return err
+	}
 	named := decodeMarked(seen.marked)
 	light := slices.DeleteFunc(slices.Clone(seen.marks), func(m mark) bool { return m.epoch != c.identity.Epoch || m.revision <= named })
 	if !c.tidied.Load() || named == 0 || seen.stamp != seen.newest().revision || len(light) >= maxLightMarks {

@@ -15,6 +15,8 @@ const (
 	firstWithStamps level.Level = 2
 	// firstWithConfirmations is the first level at which a stamp counts only once it is confirmed.
 	firstWithConfirmations level.Level = 3
+	// firstWithDeeds has them in the log buckets, where an earlier release would take one for another cluster's mark.
+	firstWithDeeds level.Level = 7
 )
 
 // VisitAnyLevel is Visit for a tool that also works on a cluster which has yet to be upgraded.

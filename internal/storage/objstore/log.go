@@ -18,9 +18,10 @@ import (
 var logFolders = []string{"log/", "offsets/"}
 
 const (
-	// LogBucketCount is how many log buckets a cluster has, if it has any. An object is stored once logQuorum have it.
+	// LogBucketCount is how many log buckets a cluster has, if it has any.
 	LogBucketCount = 3
-	logQuorum      = 2
+	// logQuorum is the fewest that can hold a stored object.
+	logQuorum = 2
 
 	// thirdPutLinger is how long the last PUT may go on after the call has returned.
 	// It bounds the memory and the connections that a hung bucket can hold.
@@ -32,6 +33,8 @@ type LogBucket struct {
 	Name string
 	// Store may list in any order, and need take only prefixes that end in a slash.
 	Store Store
+	// Zone is empty if it is not known. The bucket then counts as a zone of its own.
+	Zone string
 	// Near says that it is in this node's zone.
 	Near bool
 }
@@ -39,16 +42,17 @@ type LogBucket struct {
 // A logBucket is what this node knows of a LogBucket.
 type logBucket struct {
 	LogBucket
-	bit uint8 // stands for it in a set
+	bit  uint8 // stands for it in a set
+	zone uint8 // the set of those in its zone
 	standing
 }
 
 // A LogStore is a Store that keeps segments and notes in three log buckets, and all else in the main one.
-// Any one log bucket may hang, fail or be emptied. See journal/log-buckets.md.
+// The log buckets of any one zone may hang, fail or be emptied. See journal/log-buckets.md.
 //
-//   - An object is stored once two log buckets have it, or the main one.
+//   - An object is stored once log buckets in two zones have it, or the main one (log_zones.go).
 //   - One copy proves that it exists.
-//   - It is absent only if the main bucket lacks it, and so do all log buckets, or two that are intact (log_owner.go).
+//   - It is absent only if the main bucket lacks it, and so do all log buckets, or intact ones that leave out only one zone (log_owner.go).
 //   - Where a writer and a restore have each got a name in some buckets, the main one has the outcome (log_fence.go).
 //
 // So a PUT that failed may show up later, as in any bucket. But it may also vanish again, so
@@ -60,6 +64,8 @@ type LogStore struct {
 	buckets   []*logBucket
 	medianGet atomic.Int64
 	reads     readHistory
+	// hasDeed is set once a log bucket has named one. Level 6 took two copies in one zone for stored, and PutDeed mends those.
+	hasDeed atomic.Bool
 }
 
 // NewLogStore joins log buckets to the main one, which has the given name.
@@ -68,7 +74,7 @@ func NewLogStore(main Store, mainName string, buckets [LogBucketCount]LogBucket)
 	l.medianGet.Store(int64(firstMedianGet))
 	l.reads.seed = maphash.MakeSeed()
 	for i, b := range buckets {
-		l.buckets = append(l.buckets, &logBucket{LogBucket: b, bit: 1 << i})
+		l.buckets = append(l.buckets, &logBucket{LogBucket: b, bit: 1 << i, zone: zoneMates(buckets, i)})
 	}
 	return l
 }
@@ -140,13 +146,7 @@ func (l *LogStore) putInLog(ctx context.Context, name string, data []byte) error
 	sending, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, stop)()
 	p := newPoll(l, func(b *logBucket) ([]byte, error) { return nil, b.Store.Put(sending, name, data) })
-
-	// A refusal is an answer too, but is no copy.
-	err := p.awaitQuorum(func() bool { return p.first(ErrExists) != nil })
-	if err == nil && p.first(ErrExists) != nil {
-		err = ErrExists
-	}
-	if err != nil {
+	if err := p.awaitStored(len(data), func() error { return l.Store.Put(sending, name, data) }); err != nil {
 		stop()
 		return cmp.Or(ctx.Err(), err)
 	}

@@ -22,8 +22,8 @@ const (
 
 type lastingKey struct{}
 
-// Lasting has a GET succeed only once its object will outlast the loss of any log bucket. One
-// that has a single copy is first copied to the main bucket. Without log buckets it changes nothing.
+// Lasting has a GET succeed only once its object will outlast the loss of any zone. One
+// whose copies are all in one is first copied to the main bucket. Without log buckets it changes nothing.
 func Lasting(ctx context.Context) context.Context { return context.WithValue(ctx, lastingKey{}, true) }
 
 // Get implements Store. It asks one log bucket, and the others if that is late or lacks the object.
@@ -38,7 +38,10 @@ func (l *LogStore) Get(ctx context.Context, name string, r Range) ([]byte, error
 	asking, stop := context.WithCancel(forOneBucket(ctx))
 	defer stop()
 	p := newPoll(l, func(b *logBucket) ([]byte, error) { return b.Store.Get(asking, name, r) })
-	enough := func() bool { return len(p.copies(r)) >= wanted }
+	enough := func() bool {
+		copies := setOf(p.copies(r))
+		return wanted == 1 && copies != 0 || l.isStoredIn(copies)
+	}
 	order := l.readOrder(l.reads.source(name, r))
 	hedgeDelay := lateMedians*time.Duration(l.medianGet.Load()) + perMiB(logGetPerMiB, r.Length)
 	p.askFirst(order[:wanted], hedgeDelay)

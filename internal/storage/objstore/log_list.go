@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -95,8 +94,6 @@ type sighting struct {
 	Object
 	buckets uint8 // that have it at that size
 }
-
-func (s sighting) hasQuorum() bool { return bits.OnesCount8(s.buckets) >= logQuorum }
 
 // listLog returns, in order, what the log buckets have under a prefix within one of logFolders.
 func (l *LogStore) listLog(ctx context.Context, prefix string) ([]sighting, error) {

@@ -1,12 +1,14 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/bits"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -18,6 +20,9 @@ const ownerFolder = "owner/"
 
 // fencesMark says that a log bucket has been given the fences from before its owner mark.
 const fencesMark = ownerFolder + "has-fences"
+
+// deedMark is followed by the name of a deed, which tells copies of the main bucket apart. See cluster.Deed.
+const deedMark = ownerFolder + "deed-"
 
 // maxParallelCopies bounds the segments that Repair holds in memory.
 const maxParallelCopies = 16
@@ -31,15 +36,19 @@ func (l *LogStore) ownerMark(cluster string) string { return ownerFolder + clust
 type marks struct {
 	owners    []string
 	hasFences bool
+	deed      string // the newest
 }
 
-func (b *logBucket) readMarks(ctx context.Context) (m marks, _ error) {
+func (l *LogStore) readMarks(ctx context.Context, b *logBucket) (m marks, _ error) {
 	for o, err := range b.Store.List(context.WithValue(ctx, afterKey{}, nil), ownerFolder) {
 		switch {
 		case err != nil:
 			return marks{}, err
 		case o.Name == fencesMark:
 			m.hasFences = true
+		case strings.HasPrefix(o.Name, deedMark):
+			m.deed = max(m.deed, strings.TrimPrefix(o.Name, deedMark))
+			l.hasDeed.Store(true)
 		default:
 			m.owners = append(m.owners, o.Name)
 		}
@@ -47,25 +56,41 @@ func (b *logBucket) readMarks(ctx context.Context) (m marks, _ error) {
 	return m, nil
 }
 
-// checkIntact returns nil if none of the buckets that gave some answers had lost anything before the call.
-func checkIntact(ctx context.Context, answers []logReply) error {
+// isWhole reports whether a set of intact buckets has all that is stored in log buckets.
+func (l *LogStore) isWhole(intact uint8) bool {
+	return l.speaksForAll(intact) && (bits.OnesCount8(intact) >= logQuorum || l.hasDeed.Load())
+}
+
+// checkIntact returns nil if, of the buckets that gave some answers, enough had lost nothing before the call.
+func (l *LogStore) checkIntact(ctx context.Context, answers []logReply) error {
 	var checks errgroup.Group
+	var intact atomic.Uint32
 	for _, answer := range answers {
 		b := answer.from
 		checks.Go(func() error {
-			m, err := b.readMarks(ctx)
-			if err == nil && len(m.owners) == 0 {
+			m, err := l.readMarks(ctx, b)
+			if err != nil {
+				return err
+			}
+			if len(m.owners) == 0 {
 				return fmt.Errorf("log bucket %s has been emptied, so both others are needed", b.Name)
 			}
-			return err
+			intact.Or(uint32(b.bit))
+			return nil
 		})
 	}
-	return checks.Wait()
+	err := checks.Wait()
+	if l.isWhole(uint8(intact.Load())) {
+		return nil
+	}
+	return cmp.Or(err, errors.New("two log buckets must answer until `tarn upgrade` has finished"))
 }
 
-// A survey sorts the log buckets that answer, which are at least two.
+// A survey sorts the log buckets that answer, which are those of all zones but one, or more.
 type survey struct {
-	intact, unmarked, lackingFences []*logBucket
+	intact                               uint8
+	unmarked, lackingFences, lackingDeed []*logBucket
+	deed                                 string // the newest that any names
 }
 
 func (l *LogStore) survey(ctx context.Context, cluster string) (s survey, _ error) {
@@ -74,7 +99,7 @@ func (l *LogStore) survey(ctx context.Context, cluster string) (s survey, _ erro
 	var mu sync.Mutex
 	marksOf := map[*logBucket]marks{}
 	p := newPoll(l, func(b *logBucket) ([]byte, error) {
-		m, err := b.readMarks(ctx)
+		m, err := l.readMarks(ctx, b)
 		mu.Lock()
 		defer mu.Unlock()
 		marksOf[b] = m
@@ -89,6 +114,9 @@ func (l *LogStore) survey(ctx context.Context, cluster string) (s survey, _ erro
 	mu.Lock()
 	defer mu.Unlock()
 	for _, answer := range p.answers {
+		s.deed = max(s.deed, marksOf[answer.from].deed)
+	}
+	for _, answer := range p.answers {
 		b, m := answer.from, marksOf[answer.from]
 		for _, mark := range m.owners {
 			if mark != l.ownerMark(cluster) {
@@ -97,29 +125,56 @@ func (l *LogStore) survey(ctx context.Context, cluster string) (s survey, _ erro
 			}
 		}
 		if len(m.owners) > 0 {
-			s.intact = append(s.intact, b)
+			s.intact |= b.bit
 		} else {
 			s.unmarked = append(s.unmarked, b)
 		}
 		if !m.hasFences {
 			s.lackingFences = append(s.lackingFences, b)
 		}
+		if m.deed != s.deed {
+			s.lackingDeed = append(s.lackingDeed, b)
+		}
 	}
 	return s, nil
 }
 
-// CheckOwner returns ErrForeignLogBucket unless the log buckets are a cluster's own, or nobody's.
-// whole says that two are intact, so that no stored object is lost. A nil LogStore is whole.
-func (l *LogStore) CheckOwner(ctx context.Context, cluster string) (whole bool, _ error) {
+// Ownership is what the log buckets' marks say.
+type Ownership struct {
+	Claimed bool   // one of them is the cluster's
+	Whole   bool   // enough are intact that no stored object is lost
+	Deed    string // the newest that PutDeed was given, if any
+}
+
+// CheckOwner returns ErrForeignLogBucket unless the log buckets are a cluster's own, or nobody's. A nil LogStore is whole.
+func (l *LogStore) CheckOwner(ctx context.Context, cluster string) (Ownership, error) {
 	if l == nil {
-		return true, nil
+		return Ownership{Whole: true}, nil
 	}
 	s, err := l.survey(ctx, cluster)
-	return len(s.intact) >= logQuorum, err
+	return Ownership{Claimed: s.intact != 0, Whole: l.isWhole(s.intact), Deed: s.deed}, err
+}
+
+// PutDeed has the log buckets name a deed. Before the first, it preserves every object whose copies are all in one zone.
+func (l *LogStore) PutDeed(ctx context.Context, deed string) error {
+	if l == nil {
+		return nil
+	}
+	if l.sharesAZone() && !l.hasDeed.Load() {
+		if err := l.preserveSingleCopies(ctx); err != nil {
+			return err
+		}
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	p := newPoll(l, func(b *logBucket) ([]byte, error) { return nil, b.Store.Put(ctx, deedMark+deed, nil) })
+	err := p.awaitQuorum(never)
+	p.awaitThird(never) // Repair gives it to one that has missed it
+	return err
 }
 
 // Repair makes a cluster's own each log bucket that is new or has been emptied. It returns their names, also with an error.
-// First it preserves every object that is left with one copy, since the other may have been there.
+// First it preserves every object that is left in one zone, since the other may have been there.
 func (l *LogStore) Repair(ctx context.Context, cluster string) (repaired []string, _ error) {
 	if l == nil {
 		return nil, nil
@@ -129,10 +184,13 @@ func (l *LogStore) Repair(ctx context.Context, cluster string) (repaired []strin
 		return nil, err
 	}
 	if len(s.unmarked) > 0 {
-		for _, folder := range logFolders {
-			if err := l.preserveSingleCopies(ctx, folder); err != nil {
-				return nil, err
-			}
+		if err := l.preserveSingleCopies(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for _, b := range s.lackingDeed {
+		if err := b.Store.Put(ctx, deedMark+s.deed, nil); err != nil {
+			return nil, fmt.Errorf("log bucket %s: %w", b.Name, err)
 		}
 	}
 	for _, b := range s.unmarked {
@@ -160,15 +218,20 @@ func (l *LogStore) giveFences(ctx context.Context, b *logBucket) error {
 	return b.Store.Put(ctx, fencesMark, nil)
 }
 
-func (l *LogStore) preserveSingleCopies(ctx context.Context, folder string) error {
-	listed, err := l.listLog(ctx, folder)
-	if err != nil {
-		return err
+// preserveSingleCopies gives the main bucket each object that only one zone has.
+func (l *LogStore) preserveSingleCopies(ctx context.Context) error {
+	var listed []sighting
+	for _, folder := range logFolders {
+		inFolder, err := l.listLog(ctx, folder)
+		if err != nil {
+			return err
+		}
+		listed = append(listed, inFolder...)
 	}
 	copies, ctx := newCopyGroup(ctx)
 	for _, seen := range listed {
 		// A fence that counts is in the main bucket already.
-		if seen.hasQuorum() || seen.Size <= MaxFenceBytes {
+		if l.isStoredIn(seen.buckets) || seen.Size <= MaxFenceBytes {
 			continue
 		}
 		copies.Go(func() error {

@@ -27,6 +27,7 @@ type poll struct {
 	heard    atomic.Uint32 // the buckets that have answered, also after the call has returned
 
 	asked    uint8
+	failed   uint8
 	pending  int
 	answers  []logReply // successes, and what a bucket has said of the object
 	failures []error
@@ -70,6 +71,7 @@ func (p *poll) take(reply logReply) {
 	if reply.isAnswer() {
 		p.answers = append(p.answers, reply)
 	} else {
+		p.failed |= reply.from.bit
 		p.failures = append(p.failures, fmt.Errorf("log bucket %s: %w", reply.from.Name, reply.err))
 	}
 }
@@ -99,9 +101,50 @@ func (p *poll) askFirst(buckets []*logBucket, hedgeDelay time.Duration) {
 	}
 }
 
-// awaitQuorum asks all buckets, and returns nil once two have answered.
+// awaitStored asks all buckets, and returns nil once their PUTs have stored an object. Where
+// they share a zone, the main bucket stands in for one that fails or is late.
+func (p *poll) awaitStored(size int, putInMain func() error) error {
+	p.ask(p.log.buckets)
+	var late <-chan time.Time // nil unless the main bucket has yet to be asked
+	if p.log.sharesAZone() {
+		late = time.After(p.log.headStart(size))
+	}
+	var fromMain chan error // nil unless its answer is awaited
+	askMain := func() {
+		answer := make(chan error, 1)
+		go func() { answer <- putInMain() }()
+		late, fromMain = nil, answer
+	}
+
+	for {
+		switch {
+		case p.first(ErrExists) != nil:
+			return ErrExists // a refusal is an answer too, but is no copy
+		case p.log.isStoredIn(setOf(p.answers)):
+			return nil
+		case late != nil && !p.log.isStoredIn(p.asked&^p.failed):
+			askMain()
+		case p.pending == 0 && fromMain == nil:
+			return errors.Join(p.failures...)
+		}
+		select {
+		case reply := <-p.replies:
+			p.take(reply)
+		case <-late:
+			askMain()
+		case err := <-fromMain:
+			if isAnswer(err) {
+				return err
+			}
+			p.failures = append(p.failures, err)
+			fromMain = nil
+		}
+	}
+}
+
+// awaitQuorum asks all buckets, and returns nil once those of all zones but one have answered.
 func (p *poll) awaitQuorum(enough func() bool) error {
-	for len(p.answers) < logQuorum && !enough() {
+	for !p.log.speaksForAll(setOf(p.answers)) && !enough() {
 		p.ask(p.log.buckets)
 		if p.pending == 0 {
 			return errors.Join(p.failures...)
@@ -124,28 +167,25 @@ func (p *poll) awaitVerdict(ctx context.Context, enough func() bool) error {
 	if err := p.awaitQuorum(enough); err != nil || enough() {
 		return err
 	}
-	isSettled := func() bool { return len(p.answers) == LogBucketCount || enough() }
 	p.awaitThird(enough)
-	if isSettled() {
-		return nil
+	for len(p.answers) < LogBucketCount && !enough() {
+		// Some may speak for the others only if they have lost nothing.
+		doubt := errors.New("all log buckets must answer")
+		if ctx.Value(everyBucketKey{}) == nil {
+			doubt = p.log.checkIntact(ctx, p.answers)
+		}
+		if doubt == nil {
+			p.strikeSilent()
+			return nil
+		}
+		// Only a further answer can end the doubt.
+		for heard := len(p.answers); len(p.answers) == heard; p.take(<-p.replies) {
+			if p.pending == 0 {
+				return errors.Join(append(p.failures, doubt)...)
+			}
+		}
 	}
-
-	// The two may speak for the third only if neither has lost anything.
-	doubt := errors.New("all log buckets must answer")
-	if ctx.Value(everyBucketKey{}) == nil {
-		doubt = checkIntact(ctx, p.answers)
-	}
-	if doubt == nil {
-		p.strikeSilent()
-		return nil
-	}
-	if p.pending > 0 {
-		p.take(<-p.replies)
-	}
-	if isSettled() {
-		return nil
-	}
-	return errors.Join(append(p.failures, doubt)...)
+	return nil
 }
 
 // awaitThird waits for the last bucket for as long as that shows signs of life.

@@ -17,15 +17,13 @@ type readHistory struct {
 	slots [rememberedReads]atomic.Uint32
 }
 
-const bucketBits = 1<<LogBucketCount - 1
-
 func (h *readHistory) find(name string, r Range) (slot *atomic.Uint32, tag uint32) {
 	type read struct {
 		name string
 		part Range
 	}
 	hash := maphash.Comparable(h.seed, read{name, r})
-	return &h.slots[hash%rememberedReads], uint32(hash>>32) &^ bucketBits
+	return &h.slots[hash%rememberedReads], uint32(hash>>32) &^ allLogBuckets
 }
 
 func (h *readHistory) note(name string, r Range, from *logBucket) {
@@ -36,8 +34,8 @@ func (h *readHistory) note(name string, r Range, from *logBucket) {
 // source returns the bit of the bucket that last answered this read, or zero.
 func (h *readHistory) source(name string, r Range) uint8 {
 	slot, tag := h.find(name, r)
-	if known := slot.Load(); known&^bucketBits == tag {
-		return uint8(known & bucketBits)
+	if known := slot.Load(); known&^allLogBuckets == tag {
+		return uint8(known & allLogBuckets)
 	}
 	return 0
 }

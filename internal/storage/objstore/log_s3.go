@@ -21,11 +21,14 @@ type LogBucketConfig struct {
 	Zone string `json:"zone,omitempty"`
 }
 
-func (c LogBucketConfig) isIn(zone string) bool {
-	if c.Zone != "" {
-		return c.Zone == zone
+// zone returns "" if it is not known.
+func (c LogBucketConfig) zone() string {
+	stem, isDirectory := strings.CutSuffix(c.Bucket, "--x-s3")
+	at := strings.LastIndex(stem, "--")
+	if c.Zone != "" || !isDirectory || at < 0 {
+		return c.Zone
 	}
-	return strings.HasSuffix(c.Bucket, "--"+zone+"--x-s3")
+	return stem[at+len("--"):]
 }
 
 // Open is NewS3 for a cluster's store, which may have log buckets. It sends no request.
@@ -48,7 +51,7 @@ func Open(ctx context.Context, cfg S3Config) (Store, error) {
 			return nil, err
 		}
 		store.hedger.metrics = main.hedger.metrics
-		buckets[i] = LogBucket{Name: b.Bucket, Store: store, Near: b.isIn(cfg.Zone)}
+		buckets[i] = LogBucket{Name: b.Bucket, Store: store, Zone: b.zone(), Near: cfg.Zone != "" && b.zone() == cfg.Zone}
 	}
 	l := NewLogStore(main, cfg.Bucket, buckets)
 	l.reportState(cfg.Registerer)

@@ -28,6 +28,11 @@ type logRig struct {
 
 func inLogRig(t *testing.T, test func(*testing.T, *logRig)) {
 	t.Helper()
+	inZonedLogRig(t, [LogBucketCount]string{}, test)
+}
+
+func inZonedLogRig(t *testing.T, zones [LogBucketCount]string, test func(*testing.T, *logRig)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		r := &logRig{t: t, main: NewMemory()}
 		var buckets [LogBucketCount]LogBucket
@@ -35,7 +40,7 @@ func inLogRig(t *testing.T, test func(*testing.T, *logRig)) {
 			r.disks[i] = NewMemory()
 			r.ways[i] = NewFaulty(r.disks[i], uint64(i))
 			r.delay(i, 7*time.Millisecond)
-			buckets[i] = LogBucket{Name: fmt.Sprint("log-", i), Store: r.ways[i], Near: i == 0}
+			buckets[i] = LogBucket{Name: fmt.Sprint("log-", i), Store: r.ways[i], Zone: zones[i], Near: i == 0}
 		}
 		r.LogStore = NewLogStore(r.main, "main", buckets)
 		r.repair()

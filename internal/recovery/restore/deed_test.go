@@ -1,0 +1,125 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cataloglog"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+type logBuckets [objstore.LogBucketCount]objstore.LogBucket
+
+func newLogBuckets(prefix string) (buckets logBuckets) {
+	for i := range buckets {
+		buckets[i] = objstore.LogBucket{Name: fmt.Sprint(prefix, i), Store: objstore.NewMemory()}
+	}
+	return buckets
+}
+
+func (b logBuckets) beside(main objstore.Store) objstore.Store {
+	return objstore.NewLogStore(main, "main", b)
+}
+
+// moveToStore does what `tarn move` does to change only the log buckets.
+func (w *world) moveToStore(store objstore.Store) {
+	member := must(backup.Visit(cluster.ToMove(w.ctx), w.Catalog, store))
+	move := must(member.BeginMove(w.ctx, nil))
+	_, _, err := cataloglog.Save(w.ctx, member, store)
+	w.Must(errors.Join(err, move.Finish(w.ctx)))
+}
+
+func (w *world) copyOfBucket() *objstore.Memory {
+	copied := objstore.NewMemory()
+	for _, object := range w.Store.Objects("") {
+		w.Must(copied.Put(w.ctx, object.Name, must(w.Store.Get(w.ctx, object.Name, objstore.Whole))))
+	}
+	return copied
+}
+
+// restoring returns the settings of a restore into an empty catalog.
+func (w *world) restoring(store objstore.Store) Config {
+	cfg := w.config(catalog.NewMemory())
+	cfg.Store = store
+	return cfg
+}
+
+func TestARestoreOnACopyLeavesTheOriginalsLogBucketsAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, buckets := newWorld(t), newLogBuckets("log-")
+		w.moveToStore(buckets.beside(w.Store))
+		before := fmt.Sprint(buckets[0].Store.(*objstore.Memory).Objects(""))
+
+		copied := w.copyOfBucket()
+		cfg := w.restoring(buckets.beside(copied))
+		cfg.OtherLogBuckets = true
+		if _, err := Run(w.ctx, cfg); !errors.Is(err, cluster.ErrMayBeACopy) {
+			t.Errorf("with the cluster's log buckets: %v", err)
+		}
+		// The error says how to rehearse.
+		cfg.Store = copied
+		w.Must(Accept(w.ctx, cfg.Catalog, copied, token(must(Run(w.ctx, cfg)))))
+
+		if after := fmt.Sprint(buckets[0].Store.(*objstore.Memory).Objects("")); after != before {
+			t.Errorf("a log bucket had %s, and has %s", before, after)
+		}
+		must(cluster.Join(w.ctx, w.Catalog, buckets.beside(w.Store)))
+	})
+}
+
+func TestAnOriginalThatWasSaidToBeGoneNeitherServesNorSweepsNorRestores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, buckets := newWorld(t), newLogBuckets("log-")
+		original := buckets.beside(w.Store)
+		w.moveToStore(original)
+		compactor := must(cluster.Join(w.ctx, w.Catalog, original))
+
+		cfg := w.restoring(buckets.beside(w.copyOfBucket()))
+		cfg.OldBucketGone = true
+		w.Must(Accept(w.ctx, cfg.Catalog, cfg.Store, token(must(Run(w.ctx, cfg)))))
+
+		if _, err := cluster.Join(w.ctx, w.Catalog, original); !errors.Is(err, cluster.ErrLogBucketsTaken) {
+			t.Errorf("a node that starts: %v", err)
+		}
+		if err := compactor.MarkLightly(w.ctx); !errors.Is(err, cluster.ErrLogBucketsTaken) {
+			t.Errorf("before a sweep: %v", err)
+		}
+		if _, err := Run(w.ctx, w.restoring(original)); !errors.Is(err, cluster.ErrMayBeACopy) {
+			t.Errorf("a restore: %v", err)
+		}
+		// The copy is now the cluster's bucket, and needs no flag again.
+		must(Run(w.ctx, w.restoring(cfg.Store)))
+	})
+}
+
+func TestARestoreFromAnOldFileGoesByTheLogBucketsThatTheClusterHadLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		first, last := newLogBuckets("first-").beside(w.Store), newLogBuckets("last-").beside(w.Store)
+		w.record()
+		withNone := must(cataloglog.Take(w.ctx, w.Catalog))
+		w.moveToStore(first)
+		withFirst := must(cataloglog.Take(w.ctx, w.Catalog))
+		w.moveToStore(last)
+		w.Must(w.Store.Delete(w.ctx, w.logObjects()...))
+
+		from := func(file *cataloglog.LogObject, store objstore.Store) error {
+			cfg := w.restoring(store)
+			cfg.Backups = []*cataloglog.LogObject{file}
+			_, err := Run(w.ctx, cfg)
+			return err
+		}
+		if err := from(withNone, w.Store); !errors.Is(err, cluster.ErrOtherLogBuckets) {
+			t.Errorf("without log buckets, as the file has it: %v", err)
+		}
+		if err := from(withFirst, first); !errors.Is(err, cluster.ErrOtherLogBuckets) {
+			t.Errorf("with the file's log buckets: %v", err)
+		}
+		w.Must(from(withNone, last))
+	})
+}
