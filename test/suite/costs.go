@@ -19,6 +19,7 @@ const smallTests = "others"
 type cost struct {
 	seconds float64
 	cores   float64 // on average, with all the processes that it started
+	peak    float64 // the most cores in any peakWindow, or zero if it is not known
 }
 
 var (
@@ -39,7 +40,8 @@ func readCosts(path string) (costs, error) {
 	for line := range strings.Lines(string(text)) {
 		name, figures, _ := strings.Cut(line, "\t")
 		var c cost
-		if _, err := fmt.Sscan(figures, &c.seconds, &c.cores); err != nil {
+		// A line that was written by hand may lack the peak.
+		if _, err := fmt.Sscan(figures+" 0", &c.seconds, &c.cores, &c.peak); err != nil {
 			return nil, fmt.Errorf("%s: the line of %q: %w", path, name, err)
 		}
 		all[name] = c
@@ -57,13 +59,24 @@ func (all costs) or(name string, otherwise cost) cost {
 func (all costs) write(path string) error {
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		fmt.Fprintf(&text, "%s\t%.0f\t%.1f\n", name, all[name].seconds, all[name].cores)
+		fmt.Fprintf(&text, "%s\t%.0f\t%.1f\t%.1f\n", name, all[name].seconds, all[name].cores, all[name].peak)
 	}
 	return os.WriteFile(path, []byte(text.String()), 0o644)
 }
 
 // ownProcessSeconds is the time from which a unit test gets a process of its own.
 const ownProcessSeconds = 4
+
+// measuredCosts are those of the jobs as they ran. Of a survey's rounds, that with the highest peak counts.
+func measuredCosts(results []result) costs {
+	all := costs{}
+	for _, r := range results {
+		if r.cost.peak >= all[r.job.name].peak {
+			all[r.job.name] = r.cost
+		}
+	}
+	return all
+}
 
 // recordedCosts sums up a run in which each test had its own process.
 func recordedCosts(results []result) costs {

@@ -13,6 +13,8 @@ const (
 	gistMessages  = 6
 	gistEdgeLines = 3 // at each end of a message
 	gistLineRunes = 300
+	// leastLineBytes is the shortest that is worth reading.
+	leastLineBytes = 120
 )
 
 var (
@@ -41,6 +43,27 @@ func gist(log []byte) string {
 	return text.String()
 }
 
+// shorten cuts a job's name and its gist to some bytes. The first verdict and the messages' beginnings stay longest.
+func shorten(failure string, room int) string {
+	lines := strings.Split(failure, "\n")
+	fits := func() bool { return len(strings.Join(lines, "\n")) <= room }
+	for i := len(lines) - 1; i > 1 && !fits(); i-- {
+		if !messageStart.MatchString(strings.TrimPrefix(lines[i], "    ")) {
+			lines = slices.Delete(lines, i, i+1)
+		}
+	}
+	// The name, a verdict, the first message and the last stay.
+	for len(lines) > 4 && len(lines)*leastLineBytes > room && !fits() {
+		lines = slices.Delete(lines, 3, 4)
+	}
+	for most := room; !fits(); most-- {
+		for i, line := range lines {
+			lines[i] = strings.ToValidUTF8(line[:min(len(line), most)], "")
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
 // A message is what one call of t.Log, t.Error or t.Fatal printed.
 type message struct {
 	test, place string
@@ -48,7 +71,7 @@ type message struct {
 }
 
 // lastWords returns the last messages of the tests that failed. An error looks like any other message,
-// so each line of source gets only its last: one that logs in a loop would crowd out the rest.
+// and a line of source that logs in a loop would crowd out the rest. So each gets only its first, which may be the cause, and its last.
 func lastWords(log string) (last []message) {
 	failed := map[string]bool{}
 	for _, verdict := range failedTest.FindAllStringSubmatch(log, -1) {
@@ -56,7 +79,14 @@ func lastWords(log string) (last []message) {
 	}
 	for _, m := range messages(log) {
 		if failed[m.test] && !nodeLog.MatchString(m.lines[0]) {
-			last = slices.DeleteFunc(last, func(earlier message) bool { return earlier.place == m.place })
+			seen := 0
+			last = slices.DeleteFunc(last, func(earlier message) bool {
+				if earlier.place != m.place {
+					return false
+				}
+				seen++
+				return seen > 1 || slices.Equal(earlier.lines, m.lines)
+			})
 			last = append(last, m)
 		}
 	}

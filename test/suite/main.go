@@ -9,7 +9,7 @@
 // depend on what runs beside it. A crowded run shares the cores. It is quicker, and finds races that
 // only a starved node shows.
 //
-// No test is ever tried twice.
+// No test is ever tried twice, except by a survey, which counts failures and passes nothing.
 package main
 
 import (
@@ -31,6 +31,7 @@ func main() {
 	crowded := flag.Bool("crowded", false, "let the tests share the cores, as -quick does")
 	only := flag.String("only", "", "run only the tests whose 'PASS PACKAGE TEST' matches this pattern, such as '^race test/groups'")
 	record := flag.Bool("record", false, "run every test by itself, and write what each costs to "+costsFile)
+	survey := flag.Int("survey", 0, "run each test this many times, count and keep its failures, and pass nothing")
 	cores := flag.Int("cores", runtime.GOMAXPROCS(0), "how many cores to fill")
 	flag.Parse()
 
@@ -39,7 +40,7 @@ func main() {
 		exit(fmt.Errorf("-only: %w", err))
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err = runSuite(ctx, options{quick: *quick, crowded: *crowded || *quick, only: pattern, record: *record, cores: *cores})
+	err = runSuite(ctx, options{quick: *quick, crowded: *crowded || *quick, only: pattern, record: *record, survey: max(*survey, 0), cores: *cores})
 	stop()
 	exit(err)
 }

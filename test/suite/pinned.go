@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	// burstTimes its average is what a job with deadlines gets, since its load comes in bursts.
+	// A job with deadlines gets peakRoom times its peak. One that has filled its CPUs so gets more when it is next recorded.
+	peakRoom = 1.2
+	// burstTimes its average is the least that it gets, since a burst may be shorter than the peak's window.
 	burstTimes = 2
 	// leastCPUs lets a test and the nodes that it waits for run at once. The race detector makes each node dearer.
 	leastCPUs, leastRaceClusterCPUs = 2, 3
@@ -26,7 +28,8 @@ func (j *job) width() int {
 	if j.raceCluster {
 		least = leastRaceClusterCPUs
 	}
-	return min(max(int(math.Ceil(burstTimes*j.cost.cores)), least), mostCPUs)
+	needed := max(peakRoom*j.cost.peak, burstTimes*j.cost.cores)
+	return min(max(int(math.Ceil(needed)), least), mostCPUs)
 }
 
 // A pinnedQueue gives each job CPUs of its own, so that no test can make another miss a deadline. It does no I/O.

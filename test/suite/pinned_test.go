@@ -16,7 +16,7 @@ func TestNoTwoJobsShareACPUAndEveryJobRuns(t *testing.T) {
 	q := newPinnedQueue(cpus)
 	const jobs = 300
 	for range jobs {
-		q.add([]*job{{cost: cost{random.Float64() * 100, random.Float64() * 7}, timed: random.IntN(2) == 0}})
+		q.add([]*job{{cost: cost{seconds: random.Float64() * 100, cores: random.Float64() * 7}, timed: random.IntN(2) == 0}})
 	}
 	ended := 0
 	for ; !q.empty(); ended++ {
@@ -40,12 +40,13 @@ func TestNoTwoJobsShareACPUAndEveryJobRuns(t *testing.T) {
 
 func TestAJobWithDeadlinesGetsRoomForItsBursts(t *testing.T) {
 	for want, j := range map[int]*job{
-		1:  {timed: true, oneThread: true, cost: cost{9, 1}},
-		2:  {timed: true, cost: cost{9, 0.1}},
-		3:  {timed: true, raceCluster: true, cost: cost{9, 0.1}},
-		4:  {cost: cost{9, 4.2}},
-		9:  {timed: true, cost: cost{9, 4.2}},
-		12: {timed: true, cost: cost{9, 30}},
+		1:  {timed: true, oneThread: true, cost: cost{seconds: 9, cores: 1}},
+		2:  {timed: true, cost: cost{seconds: 9, cores: 0.1}},
+		3:  {timed: true, raceCluster: true, cost: cost{seconds: 9, cores: 0.1}},
+		4:  {cost: cost{seconds: 9, cores: 4.2}},
+		6:  {timed: true, cost: cost{seconds: 9, cores: 0.5, peak: 4.5}},
+		9:  {timed: true, cost: cost{seconds: 9, cores: 4.2}},
+		12: {timed: true, cost: cost{seconds: 9, cores: 30}},
 	} {
 		if got := j.width(); got != want {
 			t.Errorf("%+v gets %d CPUs, want %d", j, got, want)

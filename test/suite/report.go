@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -14,6 +15,9 @@ const failureBytes = 24 << 10
 
 // causeBytes is how much is printed on either side of the first sign of failure, if that comes earlier.
 const causeBytes = 4 << 10
+
+// The last failures share summaryBytes at the report's end, which may be all that a reader is shown.
+const summaryBytes, leastFailureBytes = 1800, 360
 
 var signOfFailure = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE| *--- FAIL: )`)
 
@@ -37,13 +41,14 @@ type report struct {
 	times io.Writer // gets a line for each test
 	began time.Time
 
+	isSurvey bool
+
 	results                 []result
-	failures                []string
+	failures                []string // each a name, and its gist
 	passed, failed, skipped int
 }
 
 func (rep *report) add(r result) {
-	rep.results = append(rep.results, r)
 	log, err := os.ReadFile(r.logPath)
 	if r.err == nil {
 		r.err = err
@@ -56,13 +61,16 @@ func (rep *report) add(r result) {
 	rep.passed += counts["PASS"]
 	rep.skipped += counts["SKIP"]
 
+	r.failed = r.err != nil || counts["FAIL"] > 0
+	rep.results = append(rep.results, r)
 	switch {
-	case r.err != nil || counts["FAIL"] > 0:
+	case r.failed:
 		// A crash, or a linter, fails with no verdict of its own.
 		rep.failed += max(counts["FAIL"], 1)
-		rep.failures = append(rep.failures, fmt.Sprintf("%s (%v): %s%s", r.job.name, r.err, r.logPath, gist(log)))
+		rep.failures = append(rep.failures, fmt.Sprintf("%s (%v)%s", r.job.name, r.err, gist(log)))
 		rep.line("FAIL", r)
-		fmt.Fprintf(rep.out, "%s\n", excerpt(log))
+		// In the log, a test's messages come long before its verdict, with the nodes' logs between them.
+		fmt.Fprintf(rep.out, "%s\nFrom %s:\n%s\n", strings.TrimPrefix(gist(log), "\n"), r.logPath, excerpt(log))
 	case counts["SKIP"] == 0 || counts["PASS"] > 0:
 		rep.line("ok", r)
 	}
@@ -92,8 +100,17 @@ func (rep *report) finish() error {
 		coreSeconds += r.cost.seconds * r.cost.cores
 	}
 	fmt.Fprintf(rep.out, "\n%d processes took %.0f core-seconds in %s.\n", len(rep.results), coreSeconds, rep.elapsed())
-	for _, failure := range rep.failures {
+	// Those that the summary has no room for come before it.
+	unsummed := max(0, len(rep.failures)-summaryBytes/leastFailureBytes)
+	for i, failure := range rep.failures {
+		if i >= unsummed {
+			failure = shorten(failure, summaryBytes/(len(rep.failures)-unsummed)-len("FAILED: \n"))
+		}
 		fmt.Fprintln(rep.out, "FAILED:", failure)
+	}
+	if rep.isSurvey {
+		printSurvey(rep.out, rep.results)
+		return errSurvey
 	}
 	fmt.Fprintf(rep.out, "%d passed, %d failed, %d skipped\n", rep.passed, rep.failed, rep.skipped)
 	switch {

@@ -34,7 +34,7 @@ func TestATestBinaryGoesAfterItsLastJob(t *testing.T) {
 	}
 	stages := make(chan stage, 2)
 	for _, name := range []string{"first", "second"} {
-		needsIt := &job{name: name, cost: cost{1, 9}, binary: binary, command: []string{"test", "-e", binary}}
+		needsIt := &job{name: name, cost: cost{seconds: 1, cores: 9}, binary: binary, command: []string{"test", "-e", binary}}
 		stages <- stage{jobs: []*job{needsIt}}
 	}
 	close(stages)

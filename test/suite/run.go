@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -20,6 +21,7 @@ const givesWayFor = 10 * time.Minute
 type result struct {
 	job     *job
 	err     error
+	failed  bool // set by the report
 	cost    cost
 	logPath string
 }
@@ -34,7 +36,11 @@ func cpuList(cpus []int) string {
 
 // runJob keeps the job's output in a file under logs.
 func runJob(ctx context.Context, j *job, logs string) result {
-	r := result{job: j, logPath: filepath.Join(logs, strings.NewReplacer(" ", ".", "/", "-").Replace(j.name)+".log")}
+	logName := strings.NewReplacer(" ", ".", "/", "-").Replace(j.name)
+	if j.round > 0 {
+		logName += fmt.Sprint(".", j.round)
+	}
+	r := result{job: j, logPath: filepath.Join(logs, logName+".log")}
 	log, err := os.Create(r.logPath)
 	if err != nil {
 		r.err = err
@@ -64,7 +70,12 @@ func runJob(ctx context.Context, j *job, logs string) result {
 	if r.err == nil {
 		// Only root may raise a priority. For others the job goes on giving way.
 		promotion := time.AfterFunc(givesWayFor, func() { _ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, 0) })
+		ended := make(chan struct{})
+		var watching sync.WaitGroup
+		watching.Go(func() { r.cost.peak = watchPeak(cmd.Process.Pid, ended) })
 		r.err = cmd.Wait()
+		close(ended)
+		watching.Wait()
 		promotion.Stop()
 	}
 	r.cost.seconds = time.Since(began).Seconds()
