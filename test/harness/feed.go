@@ -147,7 +147,18 @@ func (f *Feed) make(n int) []*kgo.Record {
 // for each event.
 func (c *Cluster) Stream(topic string, visit func(*kgo.Record)) {
 	c.t.Helper()
-	ctx, client := c.context(), c.Client(kgo.ConsumeTopics(topic), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))
+	c.stream(topic, kgo.ReadUncommitted(), visit)
+}
+
+// StreamCommitted is Stream with `read_committed`. It waits for the transactions that are open.
+func (c *Cluster) StreamCommitted(topic string, visit func(*kgo.Record)) {
+	c.t.Helper()
+	c.stream(topic, kgo.ReadCommitted(), visit)
+}
+
+func (c *Cluster) stream(topic string, isolation kgo.IsolationLevel, visit func(*kgo.Record)) {
+	c.t.Helper()
+	ctx, client := c.context(), c.Client(kgo.ConsumeTopics(topic), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchIsolationLevel(isolation))
 	defer client.Close()
 	starts, err := kadm.NewClient(client).ListStartOffsets(ctx, topic)
 	c.must(err)
@@ -169,7 +180,7 @@ func (c *Cluster) Stream(topic string, visit func(*kgo.Record)) {
 		cancel()
 		c.must(ctx.Err())
 		if errors.Is(fetches.Err0(), context.DeadlineExceeded) {
-			commands.PassHoles(ctx, client, topic, positions, false)
+			commands.PassHoles(ctx, client, topic, positions, isolation == kgo.ReadCommitted())
 			continue
 		}
 		c.must(fetches.Err())

@@ -42,8 +42,8 @@ var everyKind = strings.Fields(`
 
 	^s3:log/ ^s3:checkpoints/.*CP ^s3:checkpoints/.*SP ^s3:checkpoints/.*CI
 	/data/.*\.parquet /metadata/.*\.metadata\.json -list\.avro -m0\.avro /live/.*\.parquet
-	\.head \.page \.starts ^s3:sweep/ ^s3:cluster/ \.backup \.(root|catalog log) ^s3:restores/ ^s3:repairs/
-	/holes/ ^s3:offsets/
+	\.head \.page \.starts ^s3:sweep/ ^s3:cluster/ \.backup \.(root|transcript) ^s3:restores/ ^s3:repairs/
+	/holes/ ^s3:offsets/ ^cluster/log-buckets ^latest/ /latest/ ^resting/ ^s3:erasures/
 `)
 
 // TestRecord makes the test data of a release, in about nine minutes:
@@ -56,7 +56,7 @@ func TestRecord(t *testing.T) {
 		t.Skip("not a test: it writes test data, if given -record")
 	}
 	flags := map[up.Role][]string{up.Broker: {"--checkpoint-entries", "8"}}
-	s := newScene(t, harness.Start(t, harness.Options{Compactors: 1, Secure: true, StoreProfile: "none", Grace: 5 * time.Second, Flags: flags}))
+	s := newScene(t, harness.Start(t, harness.Options{Compactors: 1, Secure: true, StoreProfile: "none", LogStoreProfile: "none", Grace: 5 * time.Second, Flags: flags}))
 
 	// A restore comes first, since it forgets producers.
 	s.createTopics()
@@ -74,6 +74,10 @@ func TestRecord(t *testing.T) {
 	s.commitOffsets()
 	s.await("a merge", func() bool { s.produceToAll(5); return s.Sum(up.Compactor, "tarn_merge_files_total") > 4 })
 	s.deleteRecords()
+	s.createSparseTopics()
+	s.transact()
+	s.changeDrivers("-early")
+	s.erase("ana", "--wait")
 	s.await("the sweep", func() bool { return s.storedBytes() < 4<<20 })
 
 	// With a long grace period files are not merged for minutes, so the index grows a page.
@@ -98,7 +102,11 @@ func TestRecord(t *testing.T) {
 		return slices.ContainsFunc(s.namesIn("sweep/"), func(name string) bool { return !slices.Contains(due, name) })
 	})
 
+	s.leaveARestingTable()
 	s.stopWithAProposal()
+	s.transact()
+	s.changeDrivers("-late")
+	s.erase("ben")
 	for range 20 {
 		s.produceToAll(2) // a tail, which is spilled
 	}
@@ -112,6 +120,7 @@ func TestRecord(t *testing.T) {
 		}
 	}
 	s.leaveANote()
+	s.begin("clerk", 10*time.Second)
 	s.KillAll()
 	harness.Must(t, os.WriteFile(s.Dir+"/"+recordFile, must(json.Marshal(s.record)), 0o644))
 	harness.Must(t, pack(s.Dir, archiveOf(*recordAs)))
@@ -154,10 +163,10 @@ func (s *scene) createUsers() {
 	s.Run("acl", "allow", "reader", "read", "--topic", "orders")
 }
 
-// produceToAll leaves out the topics of produceRetry and produceSuperseded.
+// produceToAll leaves out the sparse topics, and those of produceRetry and produceSuperseded.
 func (s *scene) produceToAll(n int) {
-	for name := range s.Topics {
-		if name != "retried" && name != "compacted" {
+	for name, topic := range s.Topics {
+		if name != "retried" && name != "compacted" && !topic.Sparse {
 			s.produce(name, n)
 		}
 	}

@@ -49,6 +49,8 @@ type record struct {
 	// Retry is the last batch of an idempotent producer, for the topic "retried".
 	Retry       []byte `json:"retry"`
 	RetryOffset int64  `json:"retry_offset"`
+	// Latest has "partition,offset" for each key that `latest` shows of the topic "drivers".
+	Latest map[string]string `json:"latest,omitempty"`
 }
 
 type topicRecord struct {
@@ -58,6 +60,8 @@ type topicRecord struct {
 	// Stream covers the events that a consumer gets, and Table those that SQL does.
 	Stream harness.Digest `json:"stream"`
 	Table  harness.Digest `json:"table"`
+	// Sparse topics are those of sparse_test.go.
+	Sparse bool `json:"sparse,omitempty"`
 }
 
 // A scene is a cluster, and the record of it.
@@ -213,7 +217,7 @@ func restore(t *testing.T, c *harness.Cluster) {
 		info := c.Info()
 		args = append(args, "--catalog", strings.Join(info.Catalog, ","), "--s3-endpoint", info.S3.Endpoint,
 			"--catalog-ca", info.Security.CA, "--catalog-cert", info.Security.NodeCert, "--catalog-key", info.Security.NodeKey, "--s3-ca", info.Security.CA)
-		command := c.Command(args...)
+		command := c.Command(append(args, info.S3.LogFlags()...)...)
 		command.Env = append(command.Env, "TARN_S3_ACCESS_KEY="+info.S3.AccessKey, "TARN_S3_SECRET_KEY="+info.S3.SecretKey)
 		return harness.Output(t, command)
 	}

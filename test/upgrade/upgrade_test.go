@@ -29,7 +29,7 @@ import (
 )
 
 // releases have test data, and these format levels.
-var releases = map[string]level.Level{"0abc5be": 1, "ea5e78b": 2, "d8df9b6": 3, "ed0a052": 3, "8a7b0f7": 4, "1a001b9": 5}
+var releases = map[string]level.Level{"0abc5be": 1, "ea5e78b": 2, "d8df9b6": 3, "ed0a052": 3, "8a7b0f7": 4, "1a001b9": 5, "0e9b042": 6}
 
 func TestAnEarlierReleasesFolderIsMigratedServedFoldedMergedAndRestored(t *testing.T) {
 	tier.Slow(t)
@@ -225,16 +225,19 @@ func (s *scene) wantMigratedFrom(from level.Level) {
 func (s *scene) wantEverything() {
 	s.t.Helper()
 	ctx := s.t.Context()
+	if s.Topics["erased"] != nil {
+		s.awaitErasures()
+	}
 	for name, topic := range s.Topics {
-		var streamed harness.Digest
-		s.Stream(name, streamed.Add)
-		if streamed != topic.Stream {
-			s.t.Errorf("a consumer of %s got %+v, want %+v", name, streamed, topic.Stream)
-		}
+		s.wantStream(name)
 		s.awaitTable("live", name)
 		if topic.SchemaID != 0 && must(s.registry().SchemaByVersion(ctx, name+"-value", -1)).ID != topic.SchemaID {
 			s.t.Errorf("%s has lost its schema", name)
 		}
+	}
+
+	if s.Latest != nil {
+		s.awaitLatest()
 	}
 
 	for group, want := range s.Groups {
@@ -252,6 +255,19 @@ func (s *scene) wantEverything() {
 
 	if _, err := s.Check(); err != nil {
 		s.t.Error(err)
+	}
+}
+
+func (s *scene) wantStream(name string) {
+	s.t.Helper()
+	var streamed harness.Digest
+	read := s.Stream
+	if s.Topics[name].Sparse {
+		read = s.StreamCommitted
+	}
+	read(name, streamed.Add)
+	if want := s.Topics[name].Stream; streamed != want {
+		s.t.Errorf("a consumer of %s got %+v, want %+v", name, streamed, want)
 	}
 }
 
