@@ -28,7 +28,7 @@ func (c *Cluster) migrate(ctx context.Context) error {
 	c.cfg.Logger.Info("this folder is an earlier release's; upgrading it, which cannot be undone", "dir", c.cfg.Dir)
 	bucket := c.info.S3.Config()
 	bucket.Aliases = c.storeAliases()
-	store, err := objstore.NewS3(ctx, bucket)
+	store, err := objstore.Open(ctx, bucket)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ import (
 )
 
 var (
-	floorFormat = envelope.Format{Tag: "LF", Version: 1}
+	floorFormat = envelope.Format{Tag: "LF", Version: 2}
 
 	errCannotTell = errors.New("it cannot tell whether events that have left the table deleted or replaced rows in other partitions")
 )
@@ -86,14 +86,22 @@ func (v *view) findFloor(ctx context.Context) (string, error) {
 		return "", nil
 	}
 	folder := index.FloorFolder(v.topic)
+	var ofLevel6 string
 	for listed, err := range v.Store.List(ctx, folder) {
 		if err != nil {
 			return "", err
 		}
-		// One of the same rank as the root's was written by a view that then failed to publish it.
-		if other := listed.Name[len(folder):]; listed.Size > 0 && rankOf(other) > rankOf(name) {
+		switch other := listed.Name[len(folder):]; {
+		case listed.Size == 0:
+		case isOfLevel6(other):
+			ofLevel6 = other
+		case rankOf(other) > rankOf(name):
+			// One of the same rank as the root's was written by a view that then failed to publish it.
 			name = other
 		}
+	}
+	if name == "" && v.term == 0 {
+		return ofLevel6, nil
 	}
 	if name < fmt.Sprintf(rankFormat, v.term, 0) {
 		return "", nil
@@ -110,6 +118,9 @@ func (v *view) openFloor(ctx context.Context) error {
 		name, err := v.findFloor(ctx)
 		if err != nil || name == "" {
 			return err
+		}
+		if isOfLevel6(name) {
+			return v.convertFloor(ctx, name)
 		}
 		f, err := v.readFloor(ctx, name)
 		// One that nothing names may just have been swept.

@@ -16,7 +16,7 @@ var sampleFloor = floor{
 
 func TestAStoredFloorStaysReadable(t *testing.T) {
 	var got floor
-	err := floorFormat.Unmarshal(golden.File(t, "floor.v1", floorFormat.Marshal(sampleFloor)), &got)
+	err := floorFormat.Unmarshal(golden.File(t, "floor.v2", floorFormat.Marshal(sampleFloor)), &got)
 	if err != nil || !reflect.DeepEqual(got, sampleFloor) {
 		t.Errorf("got %+v, %v", got, err)
 	}
