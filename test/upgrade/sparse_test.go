@@ -107,7 +107,7 @@ func (s *scene) awaitLatest() {
 		want = append(want, key+","+s.Latest[key])
 	}
 	harness.Eventually(s.t, func() error {
-		query := s.Command("sql", "--format", "csv", "SELECT _kafka_key_text, _kafka_partition, _kafka_offset FROM latest.drivers ORDER BY 1")
+		query := s.Command("sql", "--format", "csv", "SELECT decode(_kafka_key), _kafka_partition, _kafka_offset FROM latest.drivers ORDER BY 1")
 		output, err := query.CombinedOutput()
 		if rows := strings.Fields(string(output)); err != nil || !slices.Equal(rows[1:], want) {
 			return fmt.Errorf("latest has %s (%v), want %v", output, err, want)
