@@ -160,15 +160,44 @@ func (l *LogStore) putInLog(ctx context.Context, name string, data []byte) error
 // Delete implements Store. A log bucket that misses it lists the objects again once it is back.
 func (l *LogStore) Delete(ctx context.Context, names ...string) error {
 	inLog := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isInLog(name) })
-	if len(inLog) > 0 {
-		deleting, stop := context.WithCancel(ctx)
-		defer stop()
-		p := newPoll(l, func(b *logBucket) ([]byte, error) { return nil, b.Store.Delete(deleting, inLog...) })
-		if err := p.awaitVerdict(deleting, never); err != nil {
-			return fmt.Errorf("delete %s and %d more: %w", inLog[0], len(inLog)-1, err)
+	if len(inLog) == 0 {
+		return l.Store.Delete(ctx, names...)
+	}
+	deleting, stop := context.WithCancel(ctx)
+	defer stop()
+	p := newPoll(l, func(b *logBucket) ([]byte, error) { return nil, b.Store.Delete(deleting, inLog...) })
+	err := p.awaitVerdict(deleting, never)
+	var inMain []string
+	if err == nil {
+		inMain, err = l.findInMain(ctx, inLog)
+	}
+	if err != nil {
+		return fmt.Errorf("delete %s and %d more: %w", inLog[0], len(inLog)-1, err)
+	}
+	return l.Store.Delete(ctx, append(slices.DeleteFunc(slices.Clone(names), isInLog), inMain...)...)
+}
+
+// findInMain returns those of some names of the log that the main bucket has, which are few. To delete the others
+// there would leave a marker for each in a bucket with versioning. One that a stale listing hides waits for the next sweep.
+func (l *LogStore) findInMain(ctx context.Context, names []string) (found []string, _ error) {
+	sorted := slices.Sorted(slices.Values(names))
+	first, last := sorted[0], sorted[len(sorted)-1]
+	prefix := first
+	for !strings.HasPrefix(last, prefix) {
+		prefix = prefix[:len(prefix)-1]
+	}
+	for o, err := range ListAfter(ctx, l.Store, prefix, first[:len(first)-1]) {
+		if err != nil {
+			return nil, err
+		}
+		if o.Name > last {
+			break
+		}
+		if _, isNamed := slices.BinarySearch(sorted, o.Name); isNamed {
+			found = append(found, o.Name)
 		}
 	}
-	return l.Store.Delete(ctx, names...)
+	return found, nil
 }
 
 // ProveDates implements Store. Each log bucket dates its own PUTs, and so needs its own proof.

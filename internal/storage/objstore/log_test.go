@@ -385,3 +385,35 @@ func TestAnythingButThreeDifferentLogBucketsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// A bucket with versioning keeps a marker for each deletion, also of a name that it never had.
+func TestTheMainBucketIsAskedToDeleteOnlyWhatItHas(t *testing.T) {
+	inLogRig(t, func(t *testing.T, r *logRig) {
+		names := []string{"log/0/both", "log/0/in-log", "log/1/in-log", "offsets/f/both", "tables/file"}
+		for _, name := range names {
+			mustPut(t, r, name, []byte(name))
+		}
+		for _, name := range []string{"log/0/both", "log/0/stays", "offsets/f/both"} {
+			mustPut(t, r.main, name, []byte(name))
+		}
+		main := &deletionRecorder{Store: r.main}
+		r.Store = main
+		if err := r.Delete(t.Context(), names...); err != nil {
+			t.Fatal(err)
+		}
+		if slices.Sort(main.deleted); !slices.Equal(main.deleted, []string{"log/0/both", "offsets/f/both", "tables/file"}) {
+			t.Errorf("it was asked to delete %q", main.deleted)
+		}
+		wantOnly(t, r, []string{"log/0/stays"})
+	})
+}
+
+type deletionRecorder struct {
+	Store
+	deleted []string
+}
+
+func (r *deletionRecorder) Delete(ctx context.Context, names ...string) error {
+	r.deleted = append(r.deleted, names...)
+	return r.Store.Delete(ctx, names...)
+}
