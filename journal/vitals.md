@@ -1,6 +1,6 @@
 # A seat's lasting delay is set against its peers' peaks
 
-**Status:** stands.
+**Status:** stands. A wait for CPU must now also [have lasted three seconds](bugs/a-burst-of-late-timers-costs-a-seat.md).
 
 **Problem.** At the peak one machine in 40 always loses half its CPU, and it kept its share of the events. The probe rounds of
 [bounded-health-checks](bounded-health-checks.md) judged one of its five brokers slow. Under overload they did harm: they compared busy writers with idle spares, and cells

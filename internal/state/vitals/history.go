@@ -52,6 +52,7 @@ type history struct {
 	from Sources
 
 	signals      map[Signal]series
+	waits        map[Signal]series // the readings of waitSignals from the looks that had requests
 	clients      map[string]series
 	traffic      series // the looks that had segments
 	lost         float64
@@ -107,6 +108,7 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 		v.Newcomer = now.Sub(h.workingSince) < newcomerTime || stillBehind
 		v.CatchingUp = h.followCatchUp(now, v.Newcomer)
 		v.Clients = h.readClients(now)
+		v.WaitsMs = h.waitsMs(now)
 		// When all turn slow, the shorter span shows it first. When they recover, the quickest does.
 		v.QuickestUploadMs = int(h.signals[Upload].quickest(now, callRule.peakSpan).Milliseconds())
 		v.UsualUploadMs = int(h.signals[Upload].within(now, callRule.span).median().Milliseconds())
@@ -156,10 +158,14 @@ func (h *history) readSignals(now time.Time, s stalls) {
 	work := h.work.lap(now)
 	h.add(CPU, now, stallsMet*s.wait+max(work.median, work.stuck))
 
-	uploaded := h.readStore(Upload, now, h.uploads.lap(now), hungUploads)
+	uploads := h.uploads.lap(now)
+	uploaded := h.readStore(Upload, now, uploads, hungUploads)
 	downloaded := h.readStore(Download, now, h.downloads.lap(now), hungDownloads)
 	if uploaded || downloaded {
 		h.traffic = h.traffic.with(now, 0)
+	}
+	if work.ended+work.waiting+uploads.waiting > 0 || uploaded || downloaded {
+		h.noteWaits(now)
 	}
 	if oldest := h.oldest.Swap(0); oldest > 0 {
 		if time.Duration(oldest) >= h.worstLag(now)+lagLeap {

@@ -144,6 +144,9 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 			}
 		}
 		if known && own > limit.beside(usual) {
+			if !seat.hasKeptWaiting(signal, usual) {
+				return Finding{}, isWell // it may be a burst, which makes its calls slow too
+			}
 			return Finding{ID: seat.ID, Signal: signal, DelayMs: own, PeersMs: usual}, isSlow
 		}
 	}
@@ -172,7 +175,7 @@ func judgeNewcomer(seat Report, others []Report) (Finding, outcome) {
 	case own < sickStallsMs && (seat.Vitals.Limited || seat.Vitals.Full): // its own work makes timers that late
 	case !known && own >= limits[Stalls].alone:
 		return Finding{}, needsWitness
-	case known && own > limits[Stalls].beside(usual):
+	case known && own > limits[Stalls].beside(usual) && seat.hasKeptWaiting(Stalls, usual):
 		return Finding{ID: seat.ID, Signal: Stalls, DelayMs: own, PeersMs: usual}, isSlow
 	}
 	return Finding{}, isWell
@@ -220,7 +223,15 @@ func judgeShrunkLink(seat Report, others []Report) (_ Finding, slow bool) {
 // hasExcuse reports whether a short wait for CPU says nothing of a seat. With little traffic, one burst of its own work
 // sets it apart from its idle peers, and no queue builds up behind it.
 func (r Report) hasExcuse(signal Signal) bool {
-	return (signal == CPU || signal == Stalls) && r.Vitals.LoadKB < lightLoadKB && r.Vitals.Delays[signal].LastingMs < sickStallsMs
+	return slices.Contains(waitSignals, signal) && r.Vitals.LoadKB < lightLoadKB && r.Vitals.Delays[signal].LastingMs < sickStallsMs
+}
+
+// hasKeptWaiting reports whether a seat's requests have for seconds met a delay that is too much beside its peers' usual one.
+func (r Report) hasKeptWaiting(signal Signal, usual int) bool {
+	// Other signals are the times of requests themselves.
+	waited, byTimers := r.Vitals.WaitsMs[signal]
+	excused := r.Vitals.LoadKB < lightLoadKB && waited < leastSickStallsMs // as in hasExcuse
+	return !byTimers || waited > limits[signal].beside(usual) && !excused
 }
 
 // isPresent reports whether a broker's delays show how things are now, for one that is well.
@@ -257,7 +268,8 @@ func judgeLongStalls(seat Report, seats []Report) (_ Finding, sick bool) {
 		return Finding{}, false
 	}
 	usual, known := usualPeak(filter(seats, func(r Report) bool { return r.ID != seat.ID && r.isPresent() }), Stalls)
-	return Finding{ID: seat.ID, Signal: Stalls, DelayMs: own, PeersMs: usual}, known && own > limits[Stalls].beside(usual) && usual < sickStallsMs/2
+	sick = known && own > limits[Stalls].beside(usual) && usual < sickStallsMs/2 && seat.hasKeptWaiting(Stalls, usual)
+	return Finding{ID: seat.ID, Signal: Stalls, DelayMs: own, PeersMs: usual}, sick
 }
 
 // hasPeer reports whether another broker has enough work for r to be compared with it.

@@ -99,7 +99,7 @@ func (m *Meter) Run(ctx context.Context, from Sources) {
 	defer witness.Wait()
 	witness.Go(func() { m.witness(ctx, from.Store) })
 
-	h := history{Meter: m, from: from, signals: map[Signal]series{}, clients: map[string]series{}}
+	h := history{Meter: m, from: from, signals: map[Signal]series{}, waits: map[Signal]series{}, clients: map[string]series{}}
 	var reported Vitals
 	var reportedAt, alarmedAt time.Time
 	for {
@@ -137,6 +137,11 @@ func (v Vitals) differsFrom(old Vitals) bool {
 			return true
 		}
 	}
+	for signal, waited := range v.WaitsMs {
+		if limits[signal].isFar(waited, old.WaitsMs[signal]) {
+			return true
+		}
+	}
 	for host, delay := range v.Clients {
 		if delay.differsFrom(old.Clients[host], limits[Clients]) {
 			return true
@@ -146,9 +151,10 @@ func (v Vitals) differsFrom(old Vitals) bool {
 }
 
 func (d Delay) differsFrom(old Delay, l limit) bool {
-	far := func(higher, lower int) bool { return higher > lower+lower/4+l.floor/2 }
-	return far(d.PeakMs, old.PeakMs) || far(d.LastingMs, old.LastingMs) || far(old.LastingMs, d.LastingMs)
+	return l.isFar(d.PeakMs, old.PeakMs) || l.isFar(d.LastingMs, old.LastingMs) || l.isFar(old.LastingMs, d.LastingMs)
 }
+
+func (l limit) isFar(higher, lower int) bool { return higher > lower+lower/4+l.floor/2 }
 
 // stalls are how late the timers of one look were.
 type stalls struct {

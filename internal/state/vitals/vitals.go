@@ -51,6 +51,8 @@ type Vitals struct {
 
 	// Delays has those that it has lately been able to measure.
 	Delays map[Signal]Delay `json:"delays,omitempty"`
+	// WaitsMs has how much of its CPU and Stalls a working seat's requests have kept meeting for seconds. See waits.go.
+	WaitsMs map[Signal]int `json:"waits_ms,omitempty"`
 	// QuickestUploadMs is its quickest upload of the last eight seconds, and UsualUploadMs the median of fewer.
 	// Outages of the store hide a bad way to it from the Delays, but not from these. Each is zero if it is not known.
 	QuickestUploadMs int `json:"quickest_upload_ms,omitempty"`
