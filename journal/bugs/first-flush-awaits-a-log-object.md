@@ -5,6 +5,6 @@ The column of each stage's worst machines in `bench/where.py` showed it. Every s
 
 **Cause.** The first flush reads the secret of fingerprints, and must not use it before a restore would bring it back. It waited for the catalog log to have all that the broker had ever read, which is always newer than the last log object.
 
-**Fix.** It waits for the secret's own revision, which the log has had since the cluster's first event. Loading the secret at every start would also hide the wait, but 200 brokers would then each ask for a log object.
+**Fix.** It waits for the secret's own revision, which the log has had since the cluster's first event. It has since moved [out of the first flush](the-secret-was-loaded-inside-a-write.md).
 
 **Test:** `TestAFirstFlushAwaitsTheCatalogLogForTheSecretAndNothingLater`.

@@ -79,6 +79,15 @@ func OpenSecret(ctx context.Context, reader catalog.Reader, member *cluster.Clus
 	return nil, 0, catalog.ErrConflict
 }
 
+// CheckSecret returns nil if the cluster has a secret that can be read, or has none yet.
+func CheckSecret(ctx context.Context, reader catalog.Reader) error {
+	item, err := catalog.Get(ctx, reader, SecretKey)
+	if err == nil && item.Revision != 0 {
+		_, err = decodeSecret(item.Value)
+	}
+	return err
+}
+
 func decodeSecret(value []byte) (*Secret, error) {
 	s := new(Secret)
 	if err := secretFormat.Unmarshal(value, s); err != nil {
