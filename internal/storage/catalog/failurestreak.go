@@ -25,9 +25,16 @@ func (p *FailureStreak) Persists(err error) bool {
 		p.failingSince.Store(nil)
 		return false
 	}
-	if !errors.Is(err, ErrUnknown) && !errors.Is(err, context.DeadlineExceeded) {
-		return true
-	}
+	return !IsTimeout(err) || p.TimedOut()
+}
+
+// IsTimeout reports whether a call has only had no answer in time.
+func IsTimeout(err error) bool {
+	return errors.Is(err, ErrUnknown) || errors.Is(err, context.DeadlineExceeded)
+}
+
+// TimedOut is Persists for a try that is known to have had no answer in time.
+func (p *FailureStreak) TimedOut() bool {
 	now := time.Now()
 	p.failingSince.CompareAndSwap(nil, &now)
 	since := p.failingSince.Load()

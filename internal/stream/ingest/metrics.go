@@ -82,7 +82,9 @@ func (w *Writer) reportFailure(o *offer) {
 		reason = "unknown"
 	}
 	w.metrics.refused.WithLabelValues(reason).Add(float64(o.batches))
-	w.warn("cannot write batches", "band", o.band, "error", o.err)
+	if !o.timedOut || w.failures.TimedOut() {
+		w.warn("cannot write batches", "band", o.band, "error", o.err)
+	}
 }
 
 // warn logs at most once a second, since an outage fails every lane alike.

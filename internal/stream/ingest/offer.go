@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
 )
 
@@ -42,6 +43,8 @@ type offer struct {
 	err       error
 	committed *sequence.Claim
 	result    *sequence.Result
+	// timedOut says that err is only for want of time. That does not wrap its cause, which producers must not go by.
+	timedOut bool
 }
 
 func (o *offer) settled() bool { return o.err != nil || o.committed != nil }
@@ -263,6 +266,7 @@ func (s *sequencers) abandon(reason error, offers ...*offer) {
 		o.report.Abandoned = true
 		s.sendReport(o)
 		o.err = failure(reason, o.request != nil)
+		o.timedOut = errors.Is(reason, errNoResult) || catalog.IsTimeout(reason)
 		s.settle(o)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
@@ -43,8 +44,9 @@ func (t *tenure) storeLateClaims() {
 
 // lateClaims stores those of all bands together.
 type lateClaims struct {
-	s     *Sequencer
-	queue *batcher[claimToStore]
+	s        *Sequencer
+	queue    *batcher[claimToStore]
+	failures catalog.FailureStreak
 }
 
 type claimToStore struct {
@@ -75,13 +77,16 @@ func (l *lateClaims) put(running context.Context, claims []claimToStore) {
 
 	var outcome lateClaim
 	segment, err := l.s.cfg.PutClaims(ctx, encoded)
+	worthReporting := l.failures.Persists(err)
 	if err == nil {
 		outcome.object = segment
 		outcome.generation, outcome.stored = cluster.GenerationOf(segment)
 		l.s.metrics.lateClaims.Add(float64(len(claims)))
 	} else if running.Err() == nil {
 		outcome.retryAt = time.Now().Add(backoff.Jitter(maxRetry))
-		l.s.warn("cannot store claims; will retry", "error", err)
+		if worthReporting {
+			l.s.warn("cannot store claims; will retry", "error", err)
+		}
 	}
 	for _, claim := range claims {
 		claim.done(outcome)

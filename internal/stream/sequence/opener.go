@@ -48,6 +48,7 @@ func (b *band) seekTenure(ctx context.Context) {
 			case doOpen:
 				b.open(ctx, seen)
 			default:
+				b.s.openFailures.Persists(nil)
 			}
 		})
 	})
@@ -126,7 +127,7 @@ func (b *band) fail(err error) {
 	switch {
 	case errors.Is(err, errLostRace):
 		b.s.metrics.conflicts.Inc()
-	case !errors.Is(err, context.Canceled) && !errors.Is(err, cluster.ErrEraOver):
+	case !errors.Is(err, context.Canceled) && !errors.Is(err, cluster.ErrEraOver) && b.s.openFailures.Persists(err):
 		b.s.warn("cannot become a band's sequencer; will retry", "band", b.id, "error", err)
 	}
 }
@@ -146,6 +147,7 @@ func (b *band) open(ctx context.Context, seen sighting) {
 				b.fail(err)
 				return
 			}
+			b.s.openFailures.Persists(nil)
 			b.s.metrics.terms.WithLabelValues(reasonTakeover).Inc()
 			b.beginTenure(newTenure(ctx, b, seen.era, opened))
 		})

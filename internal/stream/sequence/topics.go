@@ -35,7 +35,7 @@ func (t *tenure) prepareTopics(l *laneState, slots lane.SlotSet) bool {
 	l.awaitingTopics = true
 	t.spawn(func(ctx context.Context) func() {
 		recorded, err := t.s.awaitTopics(ctx, l.id)
-		if err != nil && ctx.Err() == nil {
+		if ctx.Err() == nil && t.s.topicFailures.Persists(err) {
 			t.s.warn("the catalog log lacks a new topic; refusing its batches", "lane", l.id, "error", err)
 		}
 		if slots&^recorded != 0 {
