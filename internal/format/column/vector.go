@@ -3,6 +3,7 @@ package column
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -110,6 +111,15 @@ func (v *Vector) AddLevels(rep, def uint8) {
 func (v *Vector) AddNumber(rep uint8, n int64) {
 	v.AddLevels(rep, v.Leaf.Def)
 	v.Numbers = append(v.Numbers, n)
+}
+
+// AddFloat appends a value of a float or a double. This is the one place that rounds it to the
+// column's width: a file would drop the further bits, even those of a NaN, and then not read back.
+func (v *Vector) AddFloat(rep uint8, f float64) {
+	if v.Leaf.Kind == Float {
+		f = float64(float32(f))
+	}
+	v.AddNumber(rep, int64(math.Float64bits(f)))
 }
 
 // AddBytes appends a copy of b as a value. It may read on into b's capacity.

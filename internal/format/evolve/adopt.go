@@ -1,6 +1,9 @@
 package evolve
 
-import "github.com/tarnhq/tarn/internal/format/shred"
+import (
+	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
 
 // adopt makes an object of a JSON Schema go on filling the columns that were
 // inferred before it, so that registering it turns no query's answer into nulls.
@@ -25,4 +28,22 @@ func adoptType(f, inferred *shred.Field) {
 		*f = *inferred.Clone()
 		f.Required, f.Nullable = required, nullable
 	}
+}
+
+// toldApart returns the inferred columns whose names an object of a JSON Schema has in several spellings.
+func toldApart(object, inferred *shred.Field) (ids []int) {
+	spellings := map[string][]*shred.Field{}
+	for _, f := range object.Fields {
+		spellings[column.FoldCase(f.Name)] = append(spellings[column.FoldCase(f.Name)], f)
+	}
+	for _, old := range inferred.Fields {
+		declared := spellings[column.FoldCase(old.Name)]
+		if len(declared) > 1 {
+			ids = append(ids, old.Column)
+		}
+		for _, f := range declared {
+			ids = append(ids, toldApart(f, old)...)
+		}
+	}
+	return ids
 }

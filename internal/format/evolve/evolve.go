@@ -155,6 +155,7 @@ func (b *binder) bindPlan(p *shred.Plan) error {
 	l := b.layout
 	b.isJSON = p.Type == shred.JSON
 	if l.Inferred != nil && p.Type == shred.JSON && p.Root.Wire != shred.WireBare {
+		*l = l.Contest(toldApart(p.Root, l.Inferred)...)
 		adopt(p.Root, l.Inferred)
 	}
 	_ = b.bindStruct(p.Root, &l.Typed, "") // a root needs no column

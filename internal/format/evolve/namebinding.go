@@ -1,6 +1,7 @@
 package evolve
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -141,8 +142,16 @@ func (r *relater) bindName(g *group) shred.NameBinding {
 	if next.Column != 0 && next.Column != before.Column && slices.ContainsFunc(g.donors, isEchoed) {
 		r.promoted = append(r.promoted, next.Column)
 	}
+	contestedSince := r.contestedSince(g)
+	if contestedSince == r.layout.Version { // older rows may have the other spelling's values
+		r.promoted = append(r.promoted, g.columns...)
+		r.promoted = append(r.promoted, cmp.Or(next.Column, g.columns[0]))
+	}
 
 	switch {
+	case next.Column != 0 && contestedSince > 0 && !slices.ContainsFunc(g.natives, isDeclaredJSON):
+		next.Ambiguity = shred.AmbiguousCase
+		next.Parts = []int{next.Column}
 	case next.Column != 0 && r.isTextForOtherType(g, next.Column):
 		next.Ambiguity = shred.AmbiguousType
 		next.Parts = []int{next.Column}
@@ -161,6 +170,18 @@ func (r *relater) bindName(g *group) shred.NameBinding {
 func (r *relater) isUnbound(g *group) bool {
 	wasSeen := slices.ContainsFunc(g.columns, func(id int) bool { return slices.Contains(r.layout.Unbound, id) })
 	return wasSeen && !slices.ContainsFunc(g.natives, func(m *member) bool { return m.in.language == shred.JSON })
+}
+
+// contestedSince returns the version since which one of g's columns is Contested, or 0.
+func (r *relater) contestedSince(g *group) (version int) {
+	for _, id := range g.columns {
+		version = max(version, r.layout.Contested[id])
+	}
+	return version
+}
+
+func isDeclaredJSON(m *member) bool {
+	return m.in.language == shred.JSON && m.plan != shred.InferredPlan && !m.stored.Adopted
 }
 
 // parts returns the columns that have any of g's values.
@@ -190,6 +211,7 @@ func (r *relater) bindingBefore(g *group) shred.NameBinding {
 
 // isTextForOtherType reports whether a column of text would take the name of a field that its newest schema gives
 // another type. No decoder makes text of that, and a query that expects numbers would get "9" for the largest of 9 and 100.
+// One that expects times would find "2025-01-01T09:00" to be after "2025-01-01 12:00".
 func (r *relater) isTextForOtherType(g *group, holder int) bool {
 	n, depth := r.tree.Node(holder), 0
 	for ; n.Kind == column.List || n.Kind == column.Map; depth++ {
@@ -209,8 +231,11 @@ func (r *relater) isTextForOtherType(g *group, holder int) bool {
 	newest := g.donors[len(g.donors)-1]
 	f := inText(newest)
 	isGuess := newest.plan == shred.InferredPlan || f.Adopted || f.Allows == column.String
-	if isGuess || f.Kind == column.String || shred.IsTime(f.Kind) {
+	if isGuess || f.Kind == column.String {
 		return false
+	}
+	if shred.IsTime(f.Kind) {
+		return true
 	}
 
 	// Nobody adds up ids, so one moves to text if it began as plain JSON.
@@ -275,7 +300,7 @@ func (r *relater) holderFor(g *group, present int) int {
 
 // mixOf returns the types of g's values.
 func (r *relater) mixOf(g *group, present int) mix {
-	m := mix{allAvro: true}
+	m := mix{allAvro: true, allJSON: true}
 	wantsIntegers := false
 	if len(g.donors) > 0 {
 		newest := g.donors[len(g.donors)-1].leaf().stored.Value()
@@ -294,6 +319,7 @@ func (r *relater) mixOf(g *group, present int) mix {
 	for _, s := range g.donors {
 		language := r.languageOf(s.plan)
 		m.allAvro = m.allAvro && language == shred.Avro
+		m.allJSON = m.allJSON && language == shred.JSON
 		m.anyJSON = m.anyJSON || language == shred.JSON
 		if next := r.sortOf(s.stored, r.tree.Node(s.stored.Column)); next.form != formNull || len(g.donors) == 1 {
 			if leaf := next.leaf(); leaf.form == formFractions {

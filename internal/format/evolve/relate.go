@@ -65,6 +65,10 @@ func relate(old, l shred.Layout, schemas map[int]shred.Schema) (_ shred.Layout, 
 	changed = append(changed, reinstate(&l)...)
 	noteAllowed(&l, firstNew, schemas)
 	l.Edition = shred.Edition
+	l.Contested = maps.Clone(l.Contested)
+	for id, since := range l.Contested {
+		l.Contested[id] = cmp.Or(since, l.Version)
+	}
 	tree, err := column.NewTree(l.Columns())
 	if err != nil {
 		return l, err
@@ -97,7 +101,7 @@ func (r *relater) noteGains(old shred.Layout, changed []int) {
 	if old.PredatesNames() && old.Refilled() > 0 { // the earlier release may not have finished that
 		l.AddGain(old.Refilled(), r.membersOf(filledColumns(*l, old)))
 	}
-	l.AddGain(l.Version, r.membersOf(slices.Concat(changed, r.describedLate(old), l.WithNewSymbols(old), mayHaveDrifted(old))))
+	l.AddGain(l.Version, r.membersOf(slices.Concat(changed, r.describedLate(old), l.WithNewSymbols(old), mayHaveDrifted(old), old.MayLackSpellings())))
 	l.AwaitOlderRows(old)
 }
 

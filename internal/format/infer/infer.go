@@ -40,7 +40,7 @@ func Infer(old shred.Layout, v *shred.Survey) shred.Layout {
 		l.Version = old.Version + 1
 	}
 	// Only drift gives a field a second column, whose name another field may then want. A derived layout has forgotten that.
-	if l.Version == old.Version || len(l.Drifted) == 0 && (l.Inferred == nil || !evolve.FillsOtherName(l.Inferred, l.Typed)) {
+	if l.Version == old.Version || len(l.Drifted)+len(l.Contested) == 0 && (l.Inferred == nil || !evolve.FillsOtherName(l.Inferred, l.Typed)) {
 		return l
 	}
 	// The members that came with this survey are no news to relate.

@@ -60,7 +60,7 @@ func TestAnAnnotatedAvroFieldShowsWhatItMeans(t *testing.T) {
 		{field: debezium("int", "Date"), value: zigzagOf(19783), columnType: "date", want: int64(19783)},
 		{field: debezium("long", "Timestamp"), value: zigzagOf(millis), columnType: "timestamp", want: millis * 1000},
 		{field: debezium("long", "MicroTimestamp"), value: zigzagOf(someMicros), columnType: "timestamp", want: someMicros},
-		{field: debezium("long", "MicroTimestamp"), value: zigzagOf(math.MaxInt64), columnType: "timestamp", kept: "v: out of range"},
+		{field: debezium("long", "MicroTimestamp"), value: zigzagOf(math.MaxInt64), columnType: "timestamp", want: int64(253402300799999999), extra: `{"v":9223372036854775807}`},
 		{field: debezium("long", "NanoTimestamp"), value: zigzagOf(someMicros * 1000), columnType: "timestamp", want: someMicros},
 		{field: debezium("long", "NanoTimestamp"), value: zigzagOf(-1), columnType: "timestamp", want: int64(-1), extra: `{"v":-1}`},
 		{field: debezium("int", "Time"), value: zigzagOf(36930123), columnType: "string", want: "10:15:30.123000"},

@@ -123,7 +123,7 @@ func (s *Shredder) avroNumber(f *field, rep uint8) {
 	start := s.at
 	raw := s.uvarint(f)
 	n, code := int64(raw>>1)^-int64(raw&1), opZigzag
-	fits := !s.broken
+	count, fits := n, !s.broken
 	s.require(fits && s.shortest(start))
 	switch {
 	case f.Wire == WireEnum:
@@ -145,11 +145,24 @@ func (s *Shredder) avroNumber(f *field, rep uint8) {
 		fits = fits && n == int64(int32(n))
 	}
 	if !fits {
-		s.reject(f, rep, "out of range")
+		s.avroOutOfRange(f, rep, count, start)
 		return
 	}
 	f.vector.AddNumber(rep, n)
 	s.emit(code, f, start, s.at)
+}
+
+// avroOutOfRange is for a number, read from start up to here, that f's column does not hold.
+func (s *Shredder) avroOutOfRange(f *field, rep uint8, count int64, start int) {
+	far, hasMeaning := farCount(f.Kind, count)
+	if s.broken || !IsTime(f.Kind) || !hasMeaning {
+		s.reject(f, rep, "out of range")
+		return
+	}
+	s.addFarTime(f, rep, far)
+	s.emit(opSkip, f, start, start)
+	s.scratch = strconv.AppendInt(s.scratch[:0], count, 10)
+	s.keepBeside(f, s.scratch)
 }
 
 func (s *Shredder) avroBytes(f *field, rep uint8) {

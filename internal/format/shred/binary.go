@@ -54,7 +54,7 @@ func (s *Shredder) fixed(f *field, rep uint8) {
 		f.addInteger(rep, le.Uint64(b))
 	case f.Kind == column.Float:
 		code = opFloat32
-		f.addInteger(rep, math.Float64bits(float64(math.Float32frombits(le.Uint32(b)))))
+		f.vector.AddFloat(rep, float64(math.Float32frombits(le.Uint32(b))))
 	case f.Kind == column.Int:
 		f.addInteger(rep, uint64(int32(le.Uint32(b))))
 	default:

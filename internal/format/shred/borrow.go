@@ -23,7 +23,7 @@ type borrower struct {
 // newBorrower returns nil for a layout that Relate has not seen, or that has borrowed already.
 // One with inferred or drifted columns may be waiting for Relate's second look: see Outgrow.
 func newBorrower(l Layout) *borrower {
-	if l.Related <= 0 && l.Inferred == nil && len(l.Drifted)+len(l.Unbound) == 0 || l.isWidened {
+	if l.Related <= 0 && l.Inferred == nil && l.Doubts() == 0 || l.isWidened {
 		return nil
 	}
 	return &borrower{layout: l}

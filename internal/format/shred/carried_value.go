@@ -85,7 +85,7 @@ func (s *Shredder) carriedString(f *field, rep uint8) bool {
 		text, _, _, _ := s.text()
 		value, ok := quotedFloats[string(text)]
 		if ok {
-			f.vector.AddNumber(rep, int64(math.Float64bits(value)))
+			f.vector.AddFloat(rep, value)
 			s.emitJSON(opSkip, f, start, start)
 		}
 		return ok
@@ -187,7 +187,7 @@ func (s *Shredder) carriedNumber(f *field, rep uint8, n *number) bool {
 		}
 		value, err := strconv.ParseFloat(string(n.text), bits)
 		if err == nil {
-			f.vector.AddNumber(rep, int64(math.Float64bits(value)))
+			f.vector.AddFloat(rep, value)
 			s.emitRecodedJSON(recodeFloatInJSON.with(bits), f, start, s.at)
 		}
 		return err == nil

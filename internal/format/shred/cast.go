@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/json"
-	"math"
 	"math/big"
 	"strconv"
 	"unicode/utf8"
@@ -29,7 +28,7 @@ func (f *fill) castsSoundly() bool {
 		return IsFloating(to.Kind) && IsInteger(from.Kind)
 	case f.Factor != 0:
 		return (f.Factor == 1 || f.Factor == microsPerMilli || f.Factor == fromNanos) && IsTime(to.Kind) && IsNumber(from.Kind)
-	case to.Kind == column.String, to.Kind == column.Double && from.Kind == column.Decimal:
+	case to.Kind == column.String, to.Kind == column.Double && from.Kind == column.Decimal, IsTime(to.Kind) && from.Kind == column.Date:
 		return true
 	case IsInteger(to.Kind) && (from.Kind == column.Boolean || from.Kind == column.String && f.Symbols != nil):
 		return true
@@ -60,7 +59,7 @@ func addCast(to *column.Vector, rep uint8, from *column.Vector, value int, f *Fi
 	case factor != 0:
 		n, perSecond := from.Numbers[value], 1e6/factor
 		if kind == column.Date {
-			fits = minTimestampSeconds/secondsPerDay <= n && n <= maxTimestampSeconds/secondsPerDay
+			fits = firstDay <= n && n <= lastDay
 		} else {
 			fits = minTimestampSeconds*perSecond <= n && n < (maxTimestampSeconds+1)*perSecond
 		}
@@ -68,9 +67,12 @@ func addCast(to *column.Vector, rep uint8, from *column.Vector, value int, f *Fi
 			to.AddNumber(rep, n*factor)
 		}
 		return fits
+	case from.Leaf.Kind == column.Date && kind != column.Date:
+		to.AddNumber(rep, from.Numbers[value]*microsPerDay)
+		return true
 	case kind == column.Double && from.Leaf.Kind == column.Decimal:
 		f, _ := new(big.Rat).SetFrac(unscaledAt(from, value), bigPowersOfTen[from.Leaf.Scale]).Float64()
-		to.AddNumber(rep, int64(math.Float64bits(f)))
+		to.AddFloat(rep, f)
 		return true
 	}
 	return addConverted(to, rep, from, value)

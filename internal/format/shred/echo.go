@@ -191,7 +191,7 @@ func (s *Shredder) compileJSON(p *Field, whole []*Field) (*field, error) {
 	}
 	s.finishRoot(root)
 	root.noteForeign("no JSON Schema of the topic fills this column", s.isBeyondJSON)
-	root.noteNamesakes(s.madeUp)
+	s.noteNamesakes(root)
 	return root, nil
 }
 

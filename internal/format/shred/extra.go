@@ -31,7 +31,7 @@ type place struct {
 	field  *field           // nil for what the plan does not know
 	number protowire.Number // of an unknown Protobuf field, whose place lists its occurrences
 	entry  int              // from 1, if the parent is a list or a map
-	key    []byte           // as JSON, if the parent is a map
+	key    []byte           // as JSON, if the parent is a map, or spells the name otherwise
 
 	parent, first, last, next int32
 
@@ -122,6 +122,9 @@ func (s *Shredder) placeOf(f *field) int32 {
 		if p := &x.places[f.place]; p.field == f && p.parent == want.parent && p.entry == want.entry && !p.dropped {
 			return f.place
 		}
+	}
+	if f.respelledIn != 0 && f.respelledIn == f.seen {
+		want.key = appendEscaped(nil, []byte(f.spelling), 0)
 	}
 	f.place = s.addPlace(want)
 	return f.place

@@ -31,7 +31,10 @@ type field struct {
 	names       [4]pattern // from prefixName on, unless the column has another name
 	prefixes    [prefixByte]string
 	byName      map[string]*field
-	respelled   map[string]*field // the borrowed members, by their names in one case: see namesakes.go
+	respelled   map[string]*field // the members that take any spelling, by their names in one case: see namesakes.go
+	inferredAs  int               // the column that inference gave such a member, or 0
+	respelledIn uint64            // the last instance of its struct that had it in another spelling
+	spelling    string            // which that was
 	foreign     map[string]string // likewise, why a member's column stays null: see noteForeign
 	unbound     map[string]int    // the ids of those columns
 	echoes      []*field          // the other columns of this member: see echo.go

@@ -536,7 +536,11 @@ func addConverted(to *column.Vector, rep uint8, from *column.Vector, value int) 
 		return fits
 	}
 	n, fits := convertNumber(from.Numbers[value], to.Leaf.Kind, from.Leaf.Kind)
-	if fits {
+	switch {
+	case !fits:
+	case IsFloating(to.Leaf.Kind):
+		to.AddFloat(rep, math.Float64frombits(uint64(n)))
+	default:
 		to.AddNumber(rep, n)
 	}
 	return fits

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/big"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -118,7 +120,8 @@ func TestInferredRows(t *testing.T) {
 		{"a round amount", `{"total":-10000000000000000000000000}`, "typed", row{"total": -1e25, extra: `{"total":-10000000000000000000000000}`}},
 		{"a round amount that a double keeps", `{"total":10000000000000000000000}`, "typed", row{"total": 1e22, extra: nil}},
 		{"mixed types", `{"id":1.5,"city":7,"total":1}`, "id: not a 64-bit integer", row{"total": 1.0, "city": "7", extra: `{"id":1.5}`}},
-		{"a duplicate", `{"City":"x"}`, "typed", row{"city": nil, extra: `{"City":"x"}`}},
+		{"another case", `{"City":"x"}`, "typed", row{"city": "x", extra: nil}},
+		{"a stray in another case", `{"Total":"n/a"}`, "total: not a number that fits a double", row{"total": nil, extra: `{"Total":"n/a"}`}},
 		{"not an object", `[1]`, "raw", nil},
 		{"not JSON", "\xff", "raw", nil},
 		{"broken", `{"id":1,`, shred.NotJSON, row{"id": int64(1)}},
@@ -288,6 +291,31 @@ func textsAsJSON(t failer, value, cells any) any {
 	return cells
 }
 
+// spellAsIn gives each cell the name that a value has for it, if that has only another spelling of the column's.
+func spellAsIn(value, cells any) {
+	switch c := cells.(type) {
+	case row:
+		members, _ := value.(row)
+		for _, name := range slices.Sorted(maps.Keys(c)) {
+			_, hasOwn := members[name]
+			for spelling := range members {
+				if !hasOwn && shred.SameInSQL(spelling, name) {
+					c[spelling] = c[name]
+					delete(c, name)
+				}
+			}
+		}
+		for name := range c {
+			spellAsIn(members[name], c[name])
+		}
+	case []any:
+		elements, _ := value.([]any)
+		for i := range min(len(c), len(elements)) {
+			spellAsIn(elements[i], c[i])
+		}
+	}
+}
+
 func TestEveryValueIsOnceInAColumnOrInExtra(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l := inferred(t, oneByOne(`{"z":1}`)...)
@@ -297,9 +325,11 @@ func TestEveryValueIsOnceInAColumnOrInExtra(t *testing.T) {
 				l = infer.Infer(l, surveyOf(t, l, values...))
 				check(t, checkNames(l.Typed, "", map[string]string{}))
 			}
+			l.Contested = l.Outgrow(surveyOf(t, l, values...)).Contested
 			tb := evolvedTable(t, l)
 			for _, value := range values {
 				result, columns := tb.shred(t, []byte(value))
+				spellAsIn(decodeJSON(t, []byte(value)), columns)
 				got, want := map[string]string{}, map[string]string{}
 				addValues(t, want, "", decodeJSON(t, []byte(value)))
 				addValues(t, got, "", textsAsJSON(t, decodeJSON(t, []byte(value)), columns))

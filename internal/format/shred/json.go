@@ -1,8 +1,6 @@
 package shred
 
 import (
-	"math"
-
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
@@ -152,7 +150,7 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 		if !ok || rounded && !n.mayBeDouble(code) {
 			return false
 		}
-		f.vector.AddNumber(rep, int64(math.Float64bits(v)))
+		f.vector.AddFloat(rep, v)
 		switch {
 		case s.extra.column != nil && (rounded || n.hasMoreDigitsThan(v, code)):
 			// The schema asks for a double, or the producer may have meant one, so the column has one.
@@ -173,41 +171,6 @@ func (s *Shredder) keepExact(f *field, start int) {
 	s.emitJSON(opExtra, f, start, s.at)
 	s.keep(s.placeOf(f), formValue, s.in[start:s.at])
 	s.shape = append(append(s.shape, byte(opSkip)), f.id...)
-}
-
-// jsonTime reports false, having added nothing, if f cannot hold what comes next.
-func (s *Shredder) jsonTime(f *field, rep uint8) bool {
-	start := s.at
-	text, _, _, ok := s.text()
-	switch {
-	case ok && f.Kind == column.Date && len(text) == dateBytes:
-		days, ok := parseDate(text)
-		if ok {
-			f.vector.AddNumber(rep, days)
-			s.emitJSON(opDate, f, start, start+1+dateBytes)
-			s.confirm(opDate, 0, f, start, start+1+dateBytes)
-		}
-		return ok
-	case ok && f.Kind == column.TimestampTZ:
-		micros, arg, size, ok := parseTime(text)
-		if !ok {
-			return false
-		}
-		f.vector.AddNumber(rep, micros)
-		if isFinerThanMicros(text) && s.extra.column != nil {
-			s.keepExact(f, start)
-			return true
-		}
-		if size == 0 { // the op cannot spell it
-			s.emitJSON(opSkip, f, start, start)
-			return true
-		}
-		s.emitJSON(opTime, f, start, start+1+size)
-		s.argument(arg)
-		s.confirm(opTime, arg, f, start, start+1+size)
-		return true
-	}
-	return false
 }
 
 // prefixOrder has each prefix before those that end it.

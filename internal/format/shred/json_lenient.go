@@ -56,7 +56,7 @@ func (s *Shredder) jsonNonFinite(f *field, rep uint8) bool {
 	if size == 0 {
 		return false
 	}
-	f.vector.AddNumber(rep, int64(math.Float64bits(value)))
+	f.vector.AddFloat(rep, value)
 	s.emitJSON(opSkip, f, s.at, s.at)
 	s.at += size
 	return true

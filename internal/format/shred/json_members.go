@@ -81,6 +81,7 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 			expected.add(member)
 		}
 		if member.seen == instance {
+			s.noteRepeated(member, instance)
 			s.undo(member)
 			for _, echo := range member.echoes {
 				s.undo(echo)

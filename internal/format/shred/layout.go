@@ -89,6 +89,9 @@ type Layout struct {
 
 	// Unbound are the columns whose names some JSON has had as a member, though no plan for JSON fills them: see namesakes.go.
 	Unbound []int `json:"unbound,omitempty"`
+	// Contested has the inferred columns whose names one object has had in two spellings, each with the
+	// Version from which it takes only its own. That is zero until Relate has seen it. See namesakes.go.
+	Contested map[int]int `json:"contested,omitempty"`
 
 	// isWidened is set only on a Shredder's copy, whose plans have borrowed all that they can.
 	isWidened bool

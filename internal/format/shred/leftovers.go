@@ -93,6 +93,24 @@ func (l Layout) mayHaveLeftOver(object, name string) bool {
 	return !l.knowsLeftovers() || isData || l.Leftovers.covers(JoinPath(object, name))
 }
 
+// MayLackSpellings returns the inferred columns of an earlier Edition whose names some rows may have
+// among their leftovers, in another case. Those rows have no error.
+func (l Layout) MayLackSpellings() (ids []int) {
+	var visit func(object *Field, path string)
+	visit = func(object *Field, path string) {
+		for _, f := range object.Fields {
+			if l.Leftovers.covers(JoinPath(path, f.Name)) {
+				ids = append(ids, f.Column)
+			}
+			visit(f, JoinPath(path, f.Name))
+		}
+	}
+	if l.Edition < SpellingsEdition && l.Inferred != nil {
+		visit(l.Inferred, "")
+	}
+	return ids
+}
+
 func (o Leftovers) has(path string) bool {
 	_, found := slices.BinarySearch(o.Paths, path)
 	return found

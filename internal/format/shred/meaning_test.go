@@ -213,7 +213,7 @@ func TestWhatAColumnRoundsOrLacksIsInExtra(t *testing.T) {
 		{"plain JSON", `{"was":` + big + `}`, "was: not a number that fits a double", row{"was": nil, "_kafka_extra": `{"was":` + big + `}`}},
 		{"an echo that would round", `{"text":` + big + `}`, "typed", row{"text": nil, "text_string": big}},
 		{"under then", `{"b":1}`, "typed", row{"_kafka_extra": `{"b":1}`}},
-		{"a time before the year 1", `{"at":"0001-01-01T00:00:00+01:00"}`, "at: not a date and time", row{"at": nil, "_kafka_extra": `{"at":"0001-01-01T00:00:00+01:00"}`}},
+		{"a time before the year 1", `{"at":"0001-01-01T00:00:00+01:00"}`, "at: out of range", row{"at": int64(-62135596800000000), "_kafka_extra": `{"at":"0001-01-01T00:00:00+01:00"}`}},
 	} {
 		e.run(t, tb)
 	}
@@ -226,7 +226,7 @@ func TestAnAvroTimeThatEnginesCannotShowIsUnfit(t *testing.T) {
 		`"long","logicalType":"local-timestamp-micros"`: {-62135596800000000, 253402300799999999},
 	} {
 		tb := newTable(t, record(1, `{"name":"at","type":{"type":`+kind+`}}`))
-		for n, kept := range map[int64]string{c.first: "typed", c.last: "typed", c.first - 1: "at: out of range", c.last + 1: "at: out of range", math.MinInt64: "at: out of range"} {
+		for n, kept := range map[int64]string{c.first: "typed", c.last: "typed", c.first - 1: "at: out of range", c.last + 1: "at: out of range", math.MinInt64 + 1: "at: out of range"} {
 			example{fmt.Sprint(kind, " ", n), string(binary.AppendVarint(frame(1), n)), kept, nil}.run(t, tb)
 		}
 	}

@@ -47,6 +47,7 @@ const (
 	AmbiguousType             // it is no text, and only text holds all that it has been
 	AmbiguousBranch           // it is a union, with no branch for a type that it has had
 	AmbiguousJSON             // some JSON has it, and only another format declares it
+	AmbiguousCase             // it is inferred, and some object has had it in two spellings
 )
 
 // IsWithheld reports whether c's name is unavailable whatever the table's rows are.
@@ -90,6 +91,7 @@ const (
 	reasonType      = "its type does not hold all the values that it has had, and text does"
 	reasonBranch    = "its union has no branch for a type that it has had"
 	reasonJSON      = "some JSON values have it, and no JSON Schema of the topic declares it"
+	reasonCase      = "some JSON has two fields whose names differ only in case, and no JSON Schema tells which is meant; the other is in _kafka_extra"
 	reasonDuplicate = "engines cannot tell it from another field's name, so its column has its id after it"
 )
 
@@ -310,6 +312,8 @@ func (c NameBinding) reason(path string) string {
 		return reasonBranch
 	case c.Ambiguity == AmbiguousJSON:
 		return reasonJSON
+	case c.Ambiguity == AmbiguousCase:
+		return reasonCase
 	}
 	return reasonField
 }

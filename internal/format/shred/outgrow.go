@@ -110,7 +110,7 @@ func (f *field) isID() bool {
 }
 
 // HasOutgrown reports whether some value needs its field's name on another column.
-func (v *Survey) HasOutgrown() bool { return len(v.outgrown)+len(v.unbound) > 0 }
+func (v *Survey) HasOutgrown() bool { return len(v.outgrown)+len(v.unbound)+len(v.contested) > 0 }
 
 func (v *Survey) addOutgrown(id int) {
 	if v == nil {
@@ -135,5 +135,8 @@ func (l Layout) Outgrow(v *Survey) Layout {
 		l.Unbound = unbound
 		l.Related = relateAgain
 	}
-	return l
+	return l.Contest(v.contested...)
 }
+
+// Doubts counts the columns that Outgrow has marked. It only rises.
+func (l Layout) Doubts() int { return len(l.Drifted) + len(l.Unbound) + len(l.Contested) }

@@ -71,7 +71,9 @@ const (
 	// Edition counts the releases that have changed what a schema or a value puts into columns. Raise it with
 	// any such change. Relate then plans each schema of an older Layout again, and has all rows shredded again.
 	// A field that gets another type gets another column, which takes its name once it is filled.
-	Edition = 3
+	Edition = 4
+	// SpellingsEdition is the first in which an inferred column takes every spelling of its name.
+	SpellingsEdition = 4
 	// NamesEdition is the first in which a name is only on a column that has all its values.
 	NamesEdition = 1
 )

@@ -71,6 +71,8 @@ type Shredder struct {
 	guessedIDs  map[int]bool             // see outgrow.go
 	unbound     map[int]bool             // the layout's
 	narrowed    map[int]bool             // likewise
+	contested   map[int]int              // likewise
+	inferredIDs map[int]bool             // the columns of the inferred plan
 	madeUp      map[int]string           // see madeUpNames
 	instance    uint64                   // counts the structs walked
 
@@ -97,6 +99,7 @@ type Shredder struct {
 	undeclared   bool  // it follows the inferred plan or an echo, whose types the value need not obey
 	isReshaped   bool  // that echo is a map for its object, or the reverse
 	metNonFinite bool  // a NaN or an Infinity has been passed, and not put into a double
+	respelledAt  int   // where the value of the last member in another spelling begins
 
 	// A prefix of JSON that has been recognised, and where it lies.
 	prefix                 prefix
@@ -172,6 +175,8 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	s.members = NewJSONMembers(layout)
 	s.unnamed = unnamedColumns(layout, s.members)
 	s.madeUp = layout.madeUpNames(tree)
+	s.contested = layout.Contested
+	s.inferredIDs = layout.inferredColumns()
 	s.guessedIDs = layout.guessedIDs()
 	s.narrowed = layout.narrowedColumns(s.members)
 	s.enums = enumsOf(layout.Plans)

@@ -56,7 +56,9 @@ type Survey struct {
 	envelopeLead int
 
 	outgrown map[int]bool // by the id of a column: see outgrow.go
-	unbound  []int        // see namesakes.go
+	// See namesakes.go.
+	unbound, contested []int
+	respelled          bool
 
 	Root      Sighting
 	Rows      int // that were shredded, with or without leftovers

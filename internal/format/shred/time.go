@@ -14,8 +14,7 @@ const (
 	timeBytes     = len("2006-01-02T15:04:05")
 )
 
-// isOfYears1To9999 reports whether engines can show a time, given in fractions of a second.
-// A single one that they cannot makes every query of its column fail.
+// isOfYears1To9999 reports whether engines can show a time, given in fractions of a second: see time_range.go.
 func isOfYears1To9999(n, perSecond int64) bool {
 	seconds, _ := floorDivide(n, perSecond)
 	return minTimestampSeconds <= seconds && seconds <= maxTimestampSeconds
@@ -116,8 +115,7 @@ func parseTime(b []byte) (micros int64, arg uint32, size int, ok bool) {
 		size = 0
 	}
 	micros += 1e6 * (days*secondsPerDay + int64(3600*hour+60*minute+second-east))
-	// A zone can take the first or the last day out of its year.
-	ok = ok && hour < 24 && minute < 60 && second <= 60 && isOfYears1To9999(micros, 1e6)
+	ok = ok && hour < 24 && minute < 60 && second <= 60
 	return micros, timeArgument(digits, b[10] == ' ', east/60), size, ok
 }
 

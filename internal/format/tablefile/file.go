@@ -202,7 +202,9 @@ func (f *file) endGroup() {
 	data, memory := f.encodeGroup()
 	columns := f.open.add(data, f.groupRows)
 	f.groups = append(f.groups, Group{Runs: f.runs, memory: memory, checksum: crc32.Checksum(data, castagnoli)})
-	f.mismatch(f.readBackGroup(columns))
+	if err := f.readBackGroup(columns); err != nil && f.err == nil {
+		f.blame(err, f.oddRows(nil, nil))
+	}
 	f.resetGroup()
 	if f.rowGroupIsFull() {
 		f.endRowGroup()

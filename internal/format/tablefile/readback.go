@@ -29,7 +29,16 @@ import (
 // for damage to something stored.
 func (f *file) mismatch(cause error) {
 	if cause != nil && f.err == nil {
-		f.err = fmt.Errorf("%w: a new table file does not read back as it was written: %v", ErrMismatch, cause)
+		f.err = &mismatchError{cause: cause.Error()}
+	}
+}
+
+// blame is mismatch for a failure that lies in some rows. Those of later failures are added.
+func (f *file) blame(cause error, rows []place) {
+	f.mismatch(cause)
+	var first *mismatchError
+	if errors.As(f.err, &first) {
+		first.rows = append(first.rows, rows...)
 	}
 }
 
@@ -60,12 +69,17 @@ func (f *file) readBackGroup(columns []storedColumn) error {
 				s.appendValues(written)
 			}
 		}
+		// The other columns are still read, so that one writing finds all the odd rows.
 		if !sameRows(written, read) {
-			return fmt.Errorf("column %s decodes to other values", written.Leaf.Name)
+			f.blame(fmt.Errorf("column %s decodes to other values", written.Leaf.Name), f.oddRows(written, read))
 		}
 		if !written.LevelsAreIntact() {
 			return fmt.Errorf("column %s has other nulls than were put into it", written.Leaf.Name)
 		}
+	}
+
+	if f.err != nil {
+		return nil // the file is not used
 	}
 
 	// The vectors are now known to hold what the bytes decode to, so no second copy
@@ -89,8 +103,11 @@ func swapRows(a, b []column.Vector) {
 }
 
 func sameRows(a, b *column.Vector) bool {
-	sameLevels := bytes.Equal(a.Def, b.Def) && bytes.Equal(a.Rep, b.Rep)
-	return sameLevels && slices.Equal(a.Numbers, b.Numbers) && slices.Equal(a.Offsets, b.Offsets) && bytes.Equal(a.Bytes, b.Bytes)
+	return sameLevels(a, b) && slices.Equal(a.Numbers, b.Numbers) && slices.Equal(a.Offsets, b.Offsets) && bytes.Equal(a.Bytes, b.Bytes)
+}
+
+func sameLevels(a, b *column.Vector) bool {
+	return bytes.Equal(a.Def, b.Def) && bytes.Equal(a.Rep, b.Rep)
 }
 
 // An assemblyCheck holds the checksums of a row group's chunks so far.

@@ -31,6 +31,8 @@ type RewriteOptions struct {
 	KeepCells bool
 	// Survey, if set, hears of the members for which the layout has no column.
 	Survey *shred.Survey
+	// Quarantine, if set, has the rows that are not to be shredded again.
+	Quarantine *Quarantine
 	// Pause, if set, is called every few milliseconds of work. Its error ends the rewrite.
 	Pause func() error
 }
@@ -82,6 +84,7 @@ func NewRewriter(layout Layout, options RewriteOptions) (*Rewriter, error) {
 	}
 	r.writer = &Writer{file: f, shredder: shredder, rewriter: r, summed: make([]int, len(f.vectors))}
 	r.writer.Survey(options.Survey)
+	r.writer.SetQuarantine(options.Quarantine)
 	for _, id := range layout.Orphans() {
 		r.orphans = append(r.orphans, f.tree.Node(id))
 	}

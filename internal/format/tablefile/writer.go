@@ -32,6 +32,7 @@ type Writer struct {
 	filledUntil int64
 	rows        int64
 	last        Run // its End is zero while the file is empty
+	quarantine  *Quarantine
 
 	summed    []int // how many values of each vector are in file.cells
 	badShapes int64
@@ -103,7 +104,7 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	schemas := w.addHeaders(r.Headers)
 	w.setKey(r.Key, schemas.key)
 	w.shredder.CommitMs = commitMillis
-	w.addValue(r.Value, schemas.value, commitMillis)
+	w.addValue(place{partition, offset}, r.Value, schemas.value, commitMillis)
 
 	w.file.addRun(run)
 	if w.groupIsFull() {
@@ -209,10 +210,12 @@ func (w *Writer) setKey(key, schemaHeader []byte) {
 	}
 }
 
-func (w *Writer) addValue(value, schemaHeader []byte, commitMillis int64) {
+func (w *Writer) addValue(at place, value, schemaHeader []byte, commitMillis int64) {
 	v := w.file.vectors
 	var row shred.Row
 	switch {
+	case w.quarantine.has(at) && value != nil:
+		row = w.keepWhole()
 	case w.rewriter != nil:
 		row = w.rewriter.shredAgain(value, schemaHeader, commitMillis)
 	case w.earlier != nil && commitMillis < w.filledUntil:
@@ -353,6 +356,7 @@ func (w *Writer) Reset() {
 	w.shredder.Survey(nil)
 	w.rows = 0
 	w.last = Run{}
+	w.quarantine = nil
 	clear(w.summed)
 	w.badShapes = 0
 	w.overBound = 0

@@ -14,7 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-var layoutFormat = envelope.Format{Tag: "LA", Version: 5, Oldest: 1}
+var layoutFormat = envelope.Format{Tag: "LA", Version: 6, Oldest: 1}
 
 // A Table is what the catalog holds about one topic's table at one revision.
 type Table struct {

@@ -141,7 +141,7 @@ func (r *rewrite) run(ctx context.Context, b *budget) error {
 	}
 	defer release()
 
-	rewriter, err := r.write(ctx)
+	rewriter, info, err := r.writeSoundly(ctx)
 	// Deleted rows must leave, even if the others cannot have the table's newer columns.
 	if trimming && errors.Is(err, tablefile.ErrTooWide) {
 		return r.trimOnly(ctx)
@@ -149,12 +149,8 @@ func (r *rewrite) run(ctx context.Context, b *budget) error {
 	if err != nil {
 		return fmt.Errorf("rewriting %s: %w", r.file.Object, err)
 	}
-	_, info, err := rewriter.Finish()
 	data := r.in.out
 	switch {
-	case err != nil:
-		r.checker.Report(err)
-		return fmt.Errorf("rewriting %s: %w", r.file.Object, err)
 	case trimming:
 		return r.propose(ctx, index.Trimmed, data, info)
 	// A file of format level 1 is worth replacing for its small row groups alone.
@@ -188,9 +184,25 @@ func (r *rewrite) trimOnly(ctx context.Context) error {
 	return r.propose(ctx, index.Trimmed, r.in.out, info)
 }
 
+// writeSoundly writes the file until it reads back.
+func (r *rewrite) writeSoundly(ctx context.Context) (*tablefile.Rewriter, tablefile.Info, error) {
+	quarantine := new(tablefile.Quarantine)
+	for {
+		rewriter, err := r.write(ctx, quarantine)
+		if err != nil {
+			return nil, tablefile.Info{}, err
+		}
+		_, info, err := rewriter.Finish()
+		r.checker.Report(err)
+		if !quarantine.Retry(err) {
+			return rewriter, info, err
+		}
+	}
+}
+
 // write puts the file's rows into a Rewriter. If they have members that should be
 // columns, it adds those to the table and begins again.
-func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
+func (r *rewrite) write(ctx context.Context, quarantine *tablefile.Quarantine) (*tablefile.Rewriter, error) {
 	layout := r.grower.Layout()
 	for try := 1; ; {
 		var survey *shred.Survey
@@ -200,7 +212,7 @@ func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 		typing := r.file.Typing
 		rewriter, err := r.copy(ctx, layout, tablefile.RewriteOptions{
 			Survey: survey, Hidden: typing.Oldest == 0 && typing.Done < r.file.Rows(),
-			Refill: typing.OldestRefill < layout.Refilled(),
+			Refill: typing.OldestRefill < layout.Refilled(), Quarantine: quarantine,
 		})
 		if err != nil || survey == nil || survey.Empty() {
 			return rewriter, err
@@ -209,7 +221,7 @@ func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 		if err != nil || grown.Version == layout.Version {
 			return rewriter, err
 		}
-		if !grown.KnowsMoreSchemas(layout) && len(grown.Drifted)+len(grown.Unbound) == len(layout.Drifted)+len(layout.Unbound) {
+		if !grown.KnowsMoreSchemas(layout) && grown.Doubts() == layout.Doubts() && !survey.HasRespelled() {
 			try++
 		}
 		layout = grown
