@@ -70,6 +70,27 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 // Has reports whether an id or a GUID is that of a schema. Call Sync first.
 func (r *Registry) Has(name shred.SchemaName) bool { return r.Current().named(name) != nil }
 
+// LayoutOf returns that of a table with only one schema, or nil if there can be none. Call Sync first.
+func (r *Registry) LayoutOf(name shred.SchemaName) *shred.Layout {
+	s := r.Current()
+	schema := s.named(name)
+	if schema == nil {
+		return nil
+	}
+	given := s.forTable(schema.ID, schema)
+	if s.checkStored(given) != nil {
+		return nil
+	}
+	layout, err := evolve.Evolve(shred.Layout{Extra: true}, []shred.Schema{given})
+	if err != nil {
+		return nil
+	}
+	if name.ID == 0 {
+		layout.Aliases = []shred.SchemaName{{ID: given.ID, GUID: name.GUID}}
+	}
+	return &layout
+}
+
 // newest returns the id of a subject's newest version, or 0.
 func (s *Set) newest(subject string) int {
 	versions := s.Subject(subject).Upto(Live)

@@ -50,6 +50,7 @@ func (w *Writer) Rebuild(ctx context.Context, prev State, schema iceberg.Schema,
 	d.State = State{
 		List: w.folder() + w.cfg.Cluster.NewName() + listSuffix, Sequence: d.next.Sequence, SnapshotID: d.next.ID,
 		TimeMs: d.next.TimeMs, NewestMs: prev.NewestMs, Files: int64(len(files)), ExtraRows: prev.ExtraRows, ErrorRows: prev.ErrorRows,
+		LastRemoval: d.next.Sequence,
 	}
 	for _, f := range files {
 		d.Rows += f.Rows

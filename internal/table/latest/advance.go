@@ -63,7 +63,7 @@ func (v *view) tendFloor(ctx context.Context) error {
 		}
 	}
 
-	isSound := v.floor != nil && v.floor.name == v.stored.Floor && v.floor.Lapsed == ""
+	isSound := v.floor != nil && v.floor.name == v.stored.Floor && v.floor.Lapsed == "" && slices.Equal(v.floor.Truncations, v.truncations())
 	moved := v.stored.Moved || v.floor != nil && v.floor.Moved
 	if moved && (!isSound || !bytes.Equal(v.floor.Root, encodeRoot(v.table.Root))) {
 		v.beginAdvance(ctx, cleared)
@@ -106,11 +106,11 @@ func (v *view) floorName() string {
 func (v *view) beginAdvance(ctx context.Context, cleared map[string]bool) {
 	a := &advance{done: make(chan struct{}), cleared: cleared}
 	ctx, a.cancel = context.WithCancel(ctx)
-	from, root := v.floor, v.table.Root
+	by, from, root := v.rules, v.floor, v.table.Root
 	go func() {
 		defer wake.Notify(v.nudges)
 		defer close(a.done)
-		a.floor, a.err = v.floorAt(ctx, from, root)
+		a.floor, a.err = v.floorAt(ctx, by, from, root)
 	}()
 	v.advance = a
 }

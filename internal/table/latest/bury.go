@@ -42,13 +42,13 @@ func hasRisen(from, to index.Offsets) bool {
 }
 
 // floorAt returns the floor of a topic whose keys have moved. from may be nil.
-func (v *view) floorAt(ctx context.Context, from *floor, root *index.Root) (floor, error) {
+func (v *view) floorAt(ctx context.Context, by rules, from *floor, root *index.Root) (floor, error) {
 	extents, err := v.extents(ctx, root)
 	if err != nil {
 		return floor{}, err
 	}
 	f := floor{Moved: true, Root: encodeRoot(root), Left: leftOf(extents)}
-	b := &burial{view: v, extents: extents, departed: map[keyHash]spot{}}
+	b := &burial{view: v, rules: by, extents: extents, departed: map[keyHash]spot{}}
 	if from != nil {
 		f.Settled = slices.Clone(from.Settled)
 	}
@@ -80,6 +80,7 @@ func (k *Keeper) filesOf(ctx context.Context, root *index.Root) (files []*index.
 // A burial is one call of floorAt.
 type burial struct {
 	view    *view
+	rules   rules
 	files   []*index.Node // of the later root
 	extents map[int32]*extent
 
@@ -113,7 +114,7 @@ func (b *burial) run(ctx context.Context, from *floor, root *index.Root) (err er
 	})
 	kept := map[spot]bool{} // the tombstones that compaction has spared
 	written = slices.DeleteFunc(written, func(n *index.Node) bool { return !compacted.TouchesAny(n.Runs) })
-	err = b.view.scan(ctx, written, func(s sighting) {
+	err = b.scan(ctx, written, func(s sighting) {
 		if s.tombstone {
 			kept[s.spot] = true
 		}
@@ -123,7 +124,7 @@ func (b *burial) run(ctx context.Context, from *floor, root *index.Root) (err er
 	}
 
 	for i := range sources {
-		err := b.view.scan(ctx, sources[i:i+1], func(s sighting) {
+		err := b.scan(ctx, sources[i:i+1], func(s sighting) {
 			// A row that compaction takes has a later one in its partition, which stands for it.
 			removed := s.tombstone && compacted.Has(s.partition(), s.offset) && !kept[s.spot]
 			if removed || b.hasExpired(s.partition(), s.offset) {
@@ -206,7 +207,7 @@ func (b *burial) buryEarlier(ctx context.Context) error {
 		return nil
 	}
 	var found []erasure.Range
-	err := b.view.scan(ctx, b.filesUpTo(b.departedMs), func(s sighting) {
+	err := b.scan(ctx, b.filesUpTo(b.departedMs), func(s sighting) {
 		if later, departed := b.departed[s.key]; !departed || s.tombstone || !later.isAfter(s.spot) {
 			return
 		}
@@ -223,29 +224,36 @@ func (b *burial) buryEarlier(ctx context.Context) error {
 }
 
 // scan shows visit each event of some files that has a key.
-func (v *view) scan(ctx context.Context, files []*index.Node, visit func(sighting)) error {
+func (b *burial) scan(ctx context.Context, files []*index.Node, visit func(sighting)) error {
+	_, err := b.view.scan(ctx, b.rules, files, visit)
+	return err
+}
+
+// scan also returns the files' truncations.
+func (v *view) scan(ctx context.Context, by rules, files []*index.Node, visit func(sighting)) (truncations []index.Truncation, _ error) {
 	sources := make([]source, len(files))
 	for i, n := range files {
 		sources[i].Node = n
 	}
 	for batch, err := range v.batchesOf(ctx, sources, func(int32) record.Offset { return 0 }) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		weight := min(maxBatchBytes, sizeOf(batch))
 		if err := v.batches.Acquire(ctx, weight); err != nil {
-			return err
+			return nil, err
 		}
-		sightings, err := v.sightAll(ctx, batch)
+		sightings, found, err := v.sightAll(ctx, by, batch)
 		v.batches.Release(weight)
 		if err != nil {
-			return err
+			return nil, err
 		}
+		truncations = withTruncations(truncations, found...)
 		for _, some := range sightings {
 			for _, s := range some {
 				visit(s)
 			}
 		}
 	}
-	return nil
+	return truncations, nil
 }

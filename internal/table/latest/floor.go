@@ -48,6 +48,8 @@ type floor struct {
 	Settled index.Offsets `json:"settled,omitempty"`
 	// Left counts, for each partition, the offsets that had expired or been compacted away.
 	Left index.Offsets `json:"left,omitempty"`
+	// Truncations are the topic's. They end rows in all partitions, though they leave with one.
+	Truncations []index.Truncation `json:"truncations,omitempty"`
 	// Lapsed is set once rows may leave without a clearance, and says why they did.
 	Lapsed string `json:"lapsed,omitempty"`
 }
@@ -175,6 +177,7 @@ func (v *view) publishFloor(ctx context.Context, after string, f floor) error {
 			return fmt.Errorf("the name of floor %s: %w", after, err)
 		}
 	}
+	f.Truncations = v.truncations()
 	generation := v.Cluster.Generation()
 	f.name = fmt.Sprintf(rankFormat, term, serial+1) + v.Cluster.NewName()
 	if err := v.Store.Put(ctx, index.FloorFolder(v.topic)+f.name, floorFormat.Marshal(f)); err != nil {

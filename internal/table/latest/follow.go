@@ -92,19 +92,28 @@ func (v *view) followTable(ctx context.Context, next *index.Latest) error {
 	return nil
 }
 
+// readErasures does so at the root's revision, so the table has no row of those that are past Removing.
+func (v *view) readErasures(ctx context.Context) error {
+	v.erasures = nil
+	// A new term starts from nothing.
+	if v.stored.Erased == v.table.Root.Erased && v.stored.Term == v.term {
+		return nil
+	}
+	read, err := v.Catalog.Read(ctx, v.revision, erasure.Keys)
+	if err == nil {
+		v.erasures = read.Ranges[0]
+	}
+	return err
+}
+
 // followErasures drops the rows of those that have ended since next. It reports whether others may take their places.
 func (v *view) followErasures(ctx context.Context, next *index.Latest) (outdated bool, _ error) {
 	if next.Erased == v.table.Root.Erased {
 		return false, nil
 	}
-	// At the root's revision, so the table has no row of those that are past Removing.
-	read, err := v.Catalog.Read(ctx, v.revision, erasure.Keys)
-	if err != nil {
-		return false, err
-	}
 	var ended []string
 	explained := false
-	for _, item := range read.Ranges[0] {
+	for _, item := range v.erasures {
 		r, err := erasure.DecodeRecord(item)
 		if err != nil {
 			outdated = true // it may be this topic's

@@ -38,7 +38,7 @@ func (v *view) convertFloor(ctx context.Context, name string) error {
 		return err
 	}
 
-	f, err := v.floorAt(ctx, nil, v.table.Root)
+	f, err := v.floorAt(ctx, v.rules, nil, v.table.Root)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (v *view) findOrphans(ctx context.Context, old level6Floor) (orphans []eras
 		isOrphan bool
 	}
 	last := map[keyHash]lastEvent{}
-	err = v.scan(ctx, files, func(s sighting) {
+	_, err = v.scan(ctx, v.rules, files, func(s sighting) {
 		if other, found := last[s.key]; isKnown(s) && (!found || s.isAfter(other.spot)) {
 			last[s.key] = lastEvent{s.spot, !s.tombstone && !old.Current.Has(s.partition(), s.offset)}
 		}
@@ -80,7 +80,7 @@ func (v *view) findOrphans(ctx context.Context, old level6Floor) (orphans []eras
 	if err != nil {
 		return nil, err
 	}
-	err = v.scan(ctx, files, func(s sighting) {
+	_, err = v.scan(ctx, v.rules, files, func(s sighting) {
 		if isKnown(s) && !s.tombstone && last[s.key].isOrphan {
 			orphans = append(orphans, erasure.Range{Partition: s.partition(), First: s.offset, End: s.offset + 1})
 		}

@@ -32,13 +32,16 @@ const (
 	maxBatchRows  = 1 << 20
 	maxBatchBytes = 32 << 20
 	maxBatchFiles = 64
+	// extractsAtOnce is how many make a batch.
+	extractsAtOnce = maxBatchRows / extractRows / maxScale
 )
 
 // A piece is an extract, or some page groups of a file of the table.
 type piece struct {
-	extract index.Extract // zero for a piece of the table
-	object  string
-	typing  index.Typing
+	extract  index.Extract // zero for a piece of the table
+	object   string
+	typing   index.Typing
+	outdated bool // it is an extract of an earlier index.LatestEdition
 
 	footer      *tablefile.Footer
 	groups      []int    // of the footer

@@ -3,9 +3,7 @@ package latest
 // Reading the keys of pieces.
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -13,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/format/change"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
@@ -25,9 +24,17 @@ func (v *view) takeIn(ctx context.Context, pieces []*piece) error {
 	if len(pieces) == 0 {
 		return nil
 	}
-	sightings, err := v.sightAll(ctx, pieces)
+	sightings, truncations, err := v.sightAll(ctx, v.rules, pieces)
 	if err != nil {
 		return err
+	}
+	if all := withTruncations(v.rules.truncations, truncations...); !slices.Equal(all, v.rules.truncations) {
+		if err := v.truncate(ctx, all); err != nil {
+			return err
+		}
+		if sightings, _, err = v.sightAll(ctx, v.rules, pieces); err != nil {
+			return err
+		}
 	}
 	last := pieces[len(pieces)-1]
 	if !last.isExtract() {
@@ -39,7 +46,7 @@ func (v *view) takeIn(ctx context.Context, pieces []*piece) error {
 		v.pieces = append(v.pieces, p)
 		v.keys.addSpans(p)
 		for _, s := range sightings[i] {
-			if !v.isBuried(s.spot) {
+			if !s.truncated && !v.isBuried(s.spot) {
 				v.keys.see(s, p)
 			}
 		}
@@ -74,7 +81,7 @@ func (v *view) recallTombstones(ctx context.Context, fromMs int64) error {
 		if err != nil {
 			return err
 		}
-		sightings, err := v.sightAll(ctx, batch)
+		sightings, _, err := v.sightAll(ctx, v.rules, batch)
 		if err != nil {
 			return err
 		}
@@ -88,32 +95,44 @@ func (v *view) recallTombstones(ctx context.Context, fromMs int64) error {
 	return nil
 }
 
-func (v *view) sightAll(ctx context.Context, pieces []*piece) ([][]sighting, error) {
-	sightings := make([][]sighting, len(pieces))
+// sightAll returns the keyed events of each piece, and the truncations of them all.
+func (v *view) sightAll(ctx context.Context, by rules, pieces []*piece) ([][]sighting, []index.Truncation, error) {
+	sightings, truncations := make([][]sighting, len(pieces)), make([][]index.Truncation, len(pieces))
 	reads, reading := errgroup.WithContext(ctx)
 	for i, p := range pieces {
 		reads.Go(func() (err error) {
-			sightings[i], err = v.sight(reading, p)
+			sightings[i], truncations[i], err = v.sight(reading, by, p)
 			return err
 		})
 	}
 	err := reads.Wait()
-	return sightings, err
+	return sightings, slices.Concat(truncations...), err
 }
 
-func (v *view) sight(ctx context.Context, p *piece) (sightings []sighting, _ error) {
+func (v *view) sight(ctx context.Context, by rules, p *piece) (sightings []sighting, truncations []index.Truncation, _ error) {
 	if err := v.fetch(ctx, p); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	sightings = make([]sighting, 0, p.rows)
 	wanted := func(run tablefile.Run) bool { return run.End > p.start(run.Partition) }
-	see := func(e *tablefile.Event) error {
-		if e.Key != nil && e.Offset >= p.start(e.Partition) {
-			sightings = append(sightings, sighting{spotOf(e), hashOf(e.Key), deletes(e.Value)})
-		}
-		return nil
-	}
 	err := v.compute(ctx, func() error {
+		reader, done := by.readers.take()
+		defer done()
+		see := func(e *tablefile.Event) error {
+			if e.Offset < p.start(e.Partition) {
+				return nil
+			}
+			switch op := reader.OpOf(e); {
+			case op == change.Truncates:
+				truncations = withTruncations(truncations, placeOf(e, reader.OriginOf(e)))
+			case e.Key == nil:
+			case op == change.Deletes:
+				sightings = append(sightings, sighting{spot: spotOf(e), key: hashOf(e.Key), tombstone: true})
+			default:
+				sightings = append(sightings, sighting{spot: spotOf(e), key: hashOf(e.Key), truncated: by.truncates(e, reader)})
+			}
+			return nil
+		}
 		for i, data := range p.data {
 			if err := p.footer.Decode(p.groups[i], data, wanted, see); err != nil {
 				return fmt.Errorf("%s: %w", p.object, err)
@@ -121,31 +140,7 @@ func (v *view) sight(ctx context.Context, p *piece) (sightings []sighting, _ err
 		}
 		return nil
 	})
-	return sightings, err
-}
-
-// A change is as much of Debezium's envelope as tells a delete from other JSON.
-type change struct {
-	Op      string          `json:"op"`
-	After   json.RawMessage `json:"after"`
-	Source  json.RawMessage `json:"source"`
-	Payload *change         `json:"payload"` // if it comes with its schema
-}
-
-// deletes reports whether a value is a tombstone, or Debezium's JSON for a deleted row. A tombstone follows
-// that unless it is switched off, but perhaps only in the next commit.
-func deletes(value []byte) bool {
-	if !bytes.Contains(value, []byte(`"op":"d"`)) {
-		return value == nil
-	}
-	c := new(change)
-	if json.Unmarshal(value, c) != nil {
-		return false
-	}
-	if c.Op == "" && c.Payload != nil {
-		c = c.Payload
-	}
-	return c.Op == "d" && string(c.After) == "null" && bytes.HasPrefix(c.Source, []byte("{"))
+	return sightings, truncations, err
 }
 
 // chargeKeys refuses a topic only if it has more than an even share, so a large one cannot starve the others.

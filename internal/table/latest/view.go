@@ -43,12 +43,14 @@ type view struct {
 
 	table    *index.Table     // as last read
 	revision catalog.Revision // at which it was
+	erasures []catalog.Item   // those of all topics at that revision, if this one's have changed
 	// stored is the topic's key. The rest is what that says, and what the batch under way has done to it.
 	stored *index.Latest
 	keys   *keys // nil until the extracts have been read
 	pieces []*piece
 	held   int64 // its part of Keeper.heldKeys
 	audits int
+	rules  rules // by which keys was read
 
 	floor   *floor   // nil until it has been read, or if there is none
 	advance *advance // under way
@@ -103,7 +105,7 @@ func (v *view) refresh(ctx context.Context, audits bool) error {
 	if err == nil && audits {
 		err = v.audit(ctx)
 	}
-	empty := index.Latest{Term: v.term, Floor: v.stored.Floor, Moved: v.stored.Moved}
+	empty := index.Latest{Term: v.term, Floor: v.stored.Floor, Moved: v.stored.Moved, Truncations: v.stored.Truncations}
 	switch {
 	case errors.Is(err, errUnsound):
 		v.forget()
@@ -134,6 +136,9 @@ func (v *view) enterTerm(ctx context.Context) error {
 }
 
 func (v *view) catchUp(ctx context.Context) error {
+	if err := v.adoptLayout(ctx); err != nil {
+		return err
+	}
 	if err := v.openFloor(ctx); err != nil {
 		return err
 	}
@@ -150,6 +155,13 @@ func (v *view) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
+	if v.stored.IsOutdated() {
+		if err := v.reconsider(ctx); err != nil {
+			return err
+		}
+	}
+	next.Edition = index.LatestEdition
+	next.Removal = v.table.Root.Iceberg.LastRemoval
 	next.Layout = v.table.Layout.Version
 	next.Columns = column.LastID(v.table.Layout.Columns())
 	next.Refilled = v.table.Layout.Refilled()
@@ -200,7 +212,8 @@ func (v *view) read(ctx context.Context) error {
 		v.stored = index.DecodeLatest(item)
 		v.followFloor()
 	}
-	return nil
+	// Reading the extracts can take longer than the catalog keeps a revision, so this comes first.
+	return v.readErasures(ctx)
 }
 
 // load reads the keys of the stored extracts, unless it knows them.
@@ -208,11 +221,13 @@ func (v *view) load(ctx context.Context) error {
 	if v.keys != nil {
 		return nil
 	}
+	v.rules.truncations = v.truncations()
 	v.keys = newKeys(v.stored.Ends, v.stored.DeletedMs)
-	for extracts := range slices.Chunk(v.stored.Extracts, maxBatchRows/extractRows/maxScale) {
+	for extracts := range slices.Chunk(v.stored.Extracts, extractsAtOnce) {
 		pieces := make([]*piece, len(extracts))
 		for i, e := range extracts {
 			pieces[i] = v.pieceOf(e, v.stored.Typing(e))
+			pieces[i].outdated = v.stored.IsOutdated()
 		}
 		if err := v.takeIn(ctx, pieces); err != nil {
 			return err
@@ -246,6 +261,7 @@ func (v *view) apply(ctx context.Context, batch []*piece, next *index.Latest) er
 		next.Ends[id] = v.keys.end(id)
 	}
 	next.DeletedMs = v.keys.deletedMs
+	next.Truncations = v.rules.truncations
 	next.Outgrown = max(next.Outgrown, v.table.Root.Iceberg.Outgrown)
 	next.Extracts = nil
 	for _, p := range v.pieces {

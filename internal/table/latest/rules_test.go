@@ -1,0 +1,270 @@
+package latest
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/change"
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/internal/table/fold"
+)
+
+// capture gives a partition one of Debezium's events.
+func (w *world) capture(partition int32, key, op, table string, lsn int) {
+	after := `{"id":1}`
+	if op == "d" || op == "t" {
+		after = "null"
+	}
+	value := fmt.Appendf(nil, `{"after": %s, "source": {"table": %q, "lsn": %d}, "op": %q}`, after, table, lsn, op)
+	var keyBytes []byte
+	if op != "t" {
+		keyBytes = []byte(key)
+	}
+	next := int32(0)
+	w.Record = func() (_, _ []byte) {
+		if next++; next-1 == partition {
+			return keyBytes, value
+		}
+		return nil, nil
+	}
+	w.Produce(w.x)
+	time.Sleep(time.Second)
+}
+
+func (w *world) expectKeys(after string, want ...string) {
+	w.t.Helper()
+	var got []string
+	for _, file := range w.files() {
+		w.survey(file.Object, func(e *tablefile.Event) { got = append(got, string(e.Key)) })
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		w.t.Fatalf("after %s, latest has %q, want %q", after, got, want)
+	}
+}
+
+func (w *world) growLayout() {
+	layouts := fold.Layouts{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Schemas: w.schemas, Logger: w.Logger}
+	w.Must(layouts.Sync(w.t.Context()))
+	must(layouts.Current(w.t.Context(), w.x, w.Table(w.x)))
+}
+
+func TestADeleteInAvroDeletesWithOrWithoutColumns(t *testing.T) {
+	const envelope = `{"type":"record","name":"E","fields":[{"name":"after","type":["null",{"type":"record","name":"V","fields":[{"name":"id","type":"int"}]}]},
+		{"name":"source","type":{"type":"record","name":"S","fields":[{"name":"table","type":"string"}]}},{"name":"op","type":"string"}]}`
+	for _, columns := range []string{"auto", "none"} {
+		t.Run(columns, func(t *testing.T) {
+			play(t, 1, 2, func(w *world) {
+				w.set(topic.TableColumns, columns)
+				must(w.schemas.SetLevel(w.t.Context(), "x-value", "NONE"))
+				id := must(w.schemas.Register(w.t.Context(), "x-value", schema.Draft{Type: "AVRO", Text: envelope})).ID
+				w.growLayout()
+				w.start(w.Catalog, w.Store, 1<<20)
+				frame := string([]byte{0, 0, 0, 0, byte(id)})
+				w.writeTo(0, "deleted", []byte(frame+"\x02\x02\x02t\x02c"))
+				w.writeTo(1, "stays", []byte(frame+"\x02\x02\x02t\x02c"))
+				w.produce(0)
+				w.writeTo(0, "deleted", []byte(frame+"\x00\x02t\x02d"))
+				w.produce(0)
+				w.expectKeys("the delete", "stays")
+			})
+		})
+	}
+}
+
+func TestATruncationEndsItsTablesEarlierRowsInAllPartitionsForGood(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		stop := w.start(w.Catalog, w.Store, 1<<20)
+		w.capture(0, "old", "c", "a", 1)
+		w.capture(far, "old beside it", "c", "a", 2)
+		w.capture(0, "of another table", "c", "b", 3)
+		w.capture(1, "new, and early", "c", "a", 6)
+		w.produce(0)
+		w.expectKeys("the start", "new, and early", "of another table", "old", "old beside it")
+
+		w.capture(far, "", "t", "a", 5)
+		w.produce(0)
+		w.expectKeys("the truncation", "new, and early", "of another table")
+
+		stop()
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.capture(0, "old, and late", "c", "a", 4)
+		w.capture(0, "new", "c", "a", 7)
+		w.produce(0)
+		want := []string{"new", "new, and early", "of another table"}
+		w.expectKeys("a restart", want...)
+
+		w.deleteFarRecords(7)
+		time.Sleep(time.Minute)
+		if slices.ContainsFunc(w.events(), func(e tablefile.Event) bool { return e.Partition == far }) {
+			w.t.Fatal("the truncation has not left the table")
+		}
+		w.loseKey()
+		w.expectKeys("a rebuild without it", want...)
+	})
+}
+
+func TestBetweenPartitionsEventsGoByTheirDatabaseThenTheirSendingThenTheirCommit(t *testing.T) {
+	const hour = 3_600_000
+	truncation := index.Truncation{Origin: change.Origin{LSN: 5, Nanos: 5}, Partition: 1, Offset: 5, CommitMs: hour, Timestamp: hour}
+	for name, c := range map[string]struct {
+		row     index.Truncation
+		isEnded bool
+	}{
+		"an earlier offset":     {index.Truncation{Origin: change.Origin{LSN: 9}, Partition: 1, Offset: 4, CommitMs: hour, Timestamp: hour + 1}, true},
+		"a later LSN":           {index.Truncation{Origin: change.Origin{LSN: 6, Nanos: 4}, CommitMs: hour - 1, Timestamp: hour - 1}, false},
+		"made earlier":          {index.Truncation{Origin: change.Origin{Nanos: 4}, CommitMs: hour + 1, Timestamp: hour + 1}, true},
+		"sent earlier":          {index.Truncation{CommitMs: 2 * hour, Timestamp: hour - 1}, true},
+		"only committed later":  {index.Truncation{CommitMs: hour + 1, Timestamp: record.NoTimestamp}, false},
+		"in a log that is anew": {index.Truncation{Origin: change.Origin{LSN: 1}, CommitMs: 2 * hour, Timestamp: 2 * hour}, false},
+	} {
+		if comesBefore(c.row, truncation) != c.isEnded || comesBefore(truncation, c.row) == c.isEnded {
+			t.Errorf("%s: want %v", name, c.isEnded)
+		}
+	}
+}
+
+// asOfFirstEdition stores the table's own files as the extracts, as if no event in them had been known to remove a row.
+func (w *world) asOfFirstEdition(keeps func(*tablefile.Event) bool) {
+	stored := *w.stored()
+	stored.Edition, stored.Truncations, stored.Extracts, stored.DeletedMs = 0, nil, nil, 0
+	for _, file := range must(w.keeper.Load().filesOf(w.t.Context(), w.Table(w.x).Root)) {
+		var whole piece
+		w.Must(whole.open(must(w.Store.Get(w.t.Context(), file.Object, objstore.Whole))))
+		rewriter := must(tablefile.NewRewriter(w.Table(w.x).Layout, tablefile.RewriteOptions{Drop: func(e *tablefile.Event) hole.Cause {
+			if keeps(e) {
+				return hole.None
+			}
+			return hole.Compacted
+		}}))
+		w.Must(rewriter.Add(whole.footer, 0, whole.data[0]))
+		data, info, err := rewriter.Finish()
+		w.Must(err)
+		extract := index.Extract{Name: w.Cluster.NewName(), Size: info.Size, Rows: info.Rows}
+		w.Must(w.Store.Put(w.t.Context(), index.ExtractObject(w.x.ID, extract.Name), data))
+		stored.Extracts = append(stored.Extracts, extract)
+	}
+	must(w.Catalog.Commit(w.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(index.LatestKey(w.x.ID), stored.Encode())}}))
+}
+
+func TestTheRowsThatAnEarlierEditionKeptWronglyAreNotShownAndLeave(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		w.set(topic.TableColumns, "none")
+		w.growLayout()
+		stop := w.start(w.Catalog, w.Store, 1<<20)
+		w.capture(0, "truncated", "c", "a", 1)
+		w.capture(0, "", "t", "a", 2)
+		w.capture(0, "deleted", "d", "a", 3)
+		w.capture(0, "stays", "c", "a", 4)
+		w.produce(0)
+		stop()
+		w.asOfFirstEdition(func(e *tablefile.Event) bool { return e.Key != nil })
+		if _, err := w.loader.Latest(w.t.Context(), w.x.ID); err == nil {
+			w.t.Error("it is loaded as it is")
+		}
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.expectKeys("the upgrade", "stays")
+	})
+}
+
+func TestLoadsFailForAsLongAsARowHasDebeziumsPlaceholder(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.writeTo(0, "long", []byte(`{"after":{"body":"`+change.Placeholder+`"},"source":{},"op":"u"}`))
+		for range 2 { // the second has the extract joined with another
+			w.put(0, "other", 1)
+			w.produce(0)
+			if _, err := w.loader.Latest(w.t.Context(), w.x.ID); !strings.Contains(fmt.Sprint(err), "1 row has") || !strings.Contains(err.Error(), "REPLICA IDENTITY FULL") {
+				w.t.Fatalf("the load says: %v", err)
+			}
+		}
+		w.put(0, "long", 2)
+		w.produce(0)
+		w.expect("an update with the value", "long=2", "other=1")
+	})
+}
+
+func TestLatestCountsItsRowsWithErrors(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		for _, key := range []string{"a", "b", "mended"} {
+			w.writeTo(0, key, []byte(`{"f0":"12,50"}`))
+		}
+		w.produce(0)
+		w.put(0, "mended", 1)
+		w.produce(0)
+		table := must(w.loader.Latest(w.t.Context(), w.x.ID))
+		if got := must(iceberg.DecodeMetadata(table.Metadata)).Properties.ErrorRows; got != 2 {
+			w.t.Errorf("it counts %d", got)
+		}
+	})
+}
+
+func TestNoLoadHasRowsThatHaveLeftTheTable(t *testing.T) {
+	for name, remove := range map[string]func(*world){
+		"DeleteRecords": func(w *world) {
+			deleter := expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: w.pages}
+			must(deleter.DeleteRecords(w.t.Context(), w.x.ID, map[int32]record.Offset{0: 1}))
+			for w.Table(w.x).Root.Iceberg.Rows > 0 {
+				time.Sleep(time.Second)
+			}
+		},
+		"a loss": func(w *world) { w.drop(hole.LostObject, func(*tablefile.Event) bool { return true }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, 1, func(w *world) {
+				stop := w.start(w.Catalog, w.Store, 1<<20)
+				w.put(0, "a", 1)
+				w.produce(0)
+				w.expect("the start", "a=1")
+				stop()
+				remove(w)
+				if _, err := w.loader.Latest(w.t.Context(), w.x.ID); err == nil {
+					w.t.Error("it is loaded with the row")
+				}
+				w.start(w.Catalog, w.Store, 1<<20)
+				w.expect(name)
+			})
+		})
+	}
+}
+
+// A forgetfulCatalog keeps a revision for ten seconds after it was last the newest to be read.
+type forgetfulCatalog struct {
+	catalog.Reader
+	readAt *time.Time
+}
+
+func (c forgetfulCatalog) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+	if at == catalog.Latest {
+		*c.readAt = time.Now()
+	} else if time.Since(*c.readAt) > 10*time.Second {
+		return catalog.View{}, catalog.ErrCompacted
+	}
+	return c.Reader.Read(ctx, at, ranges...)
+}
+
+func TestAnErasureIsFollowedThoughReadingTheExtractsOutlastsTheCatalogsHistory(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		stop := w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, "erased", 1)
+		w.put(0, "stays", 1)
+		w.produce(0)
+		stop()
+		w.erase(true, func(e *tablefile.Event) bool { return string(e.Key) == "erased" })
+		w.start(forgetfulCatalog{w.Catalog, new(time.Time)}, slowStore{w.Store}, 1<<20)
+		w.expect("the erasure", "stays=1")
+	})
+}
