@@ -213,11 +213,22 @@ func (r *relater) bindingBefore(g *group) shred.NameBinding {
 // another type. No decoder makes text of that, and a query that expects numbers would get "9" for the largest of 9 and 100.
 // One that expects times would find "2025-01-01T09:00" to be after "2025-01-01 12:00".
 func (r *relater) isTextForOtherType(g *group, holder int) bool {
+	for i, s := range g.donors {
+		isNewest := i == len(g.donors)-1 || s.plan != shred.InferredPlan && r.layout.Plans[s.plan].IsInUseBesideOthers()
+		if isNewest && r.isTextFor(s, g, holder) {
+			return true
+		}
+	}
+	return false
+}
+
+// isTextFor is isTextForOtherType for one of g's newest donors.
+func (r *relater) isTextFor(newest donor, g *group, holder int) bool {
 	n, depth := r.tree.Node(holder), 0
 	for ; n.Kind == column.List || n.Kind == column.Map; depth++ {
 		n = n.Children[len(n.Children)-1]
 	}
-	if n.Kind != column.String || len(g.donors) == 0 {
+	if n.Kind != column.String {
 		return false
 	}
 	inText := func(s donor) *shred.Field { // the part of it that would be text
@@ -228,7 +239,6 @@ func (r *relater) isTextForOtherType(g *group, holder int) bool {
 		}
 		return s.stored.Value()
 	}
-	newest := g.donors[len(g.donors)-1]
 	f := inText(newest)
 	isGuess := newest.plan == shred.InferredPlan || f.Adopted || f.Allows == column.String
 	if isGuess || f.Kind == column.String {

@@ -391,7 +391,8 @@ func (r *relater) rankedRoots() (roots []occurrence) {
 		roots = append(roots, root)
 	}
 	slices.SortFunc(roots, func(a, b occurrence) int {
-		return cmp.Or(byVersion(r.schemaOf(a.plan), r.schemaOf(b.plan)), cmp.Compare(a.plan, b.plan))
+		bySighting := r.layout.Plans[a.plan].Seen.Compare(r.layout.Plans[b.plan].Seen)
+		return cmp.Or(byVersion(r.schemaOf(a.plan), r.schemaOf(b.plan)), bySighting, cmp.Compare(a.plan, b.plan))
 	})
 	// A deleted version counts as the oldest, since it may have been a mistake. One from another subject may well be the newest.
 	var deleted, others []occurrence

@@ -61,6 +61,7 @@ func (l Layout) LostCarried() bool {
 type carrier struct {
 	plans  map[string]*plan // by Digest
 	recent []carriedSchema  // that have plans, the newest first
+	newest *plan            // see carried_order.go
 
 	// Of the value that is being walked, if it is an envelope.
 	schema     carriedSchema
@@ -92,10 +93,12 @@ func (s *Shredder) followCarried() bool {
 		}
 		return false
 	}
+	at := Moment{s.CommitMs, s.Timestamp}
 	if c.schema.plan == nil {
-		s.sighted.sightCarried(c.schema.text)
+		s.sighted.sightCarried(c.schema.text, at)
 		return false
 	}
+	s.sighted.sightPlanned(c.schema, at, c.schema.plan == c.newest)
 	s.followed = c.schema.plan
 	s.jsonRoot(s.followed.root)
 	s.complete(s.followed.completion)
@@ -156,14 +159,16 @@ func (c *carrier) whyNotCarried() string {
 }
 
 // sightCarried may be called on nil.
-func (v *Survey) sightCarried(schema []byte) {
+func (v *Survey) sightCarried(schema []byte, at Moment) {
 	if v == nil {
 		return
 	}
 	v.envelopeLead++
 	isSame := func(other *Sighted) bool { return bytes.Equal(other.Carried, schema) }
-	if len(v.carried) < maxSightedCarried && v.sampleBytes < maxSampleBytes && !slices.ContainsFunc(v.carried, isSame) {
-		v.carried = append(v.carried, &Sighted{Carried: bytes.Clone(schema)})
+	if i := slices.IndexFunc(v.carried, isSame); i >= 0 {
+		v.carried[i].noteMoment(at)
+	} else if len(v.carried) < maxSightedCarried && v.sampleBytes < maxSampleBytes {
+		v.carried = append(v.carried, &Sighted{Carried: bytes.Clone(schema), last: at})
 		v.sampleBytes += len(schema)
 	}
 }

@@ -142,6 +142,9 @@ type Plan struct {
 
 	// Digest takes the place of SchemaID for a schema that values carry: see DigestOf.
 	Digest []byte `json:"digest,omitempty"`
+	// Seen and Returns order such schemas: see carried_order.go.
+	Seen    Moment `json:"seen,omitzero"`
+	Returns int    `json:"returns,omitempty"`
 
 	// These need Layout.Extra.
 	Name    string    `json:"name,omitempty"`    // a Protobuf message's full name

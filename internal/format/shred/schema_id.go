@@ -83,6 +83,7 @@ type Sighted struct {
 	ByKey   bool   // a key named it, so it has no samples
 	Carried []byte // the text of one that values carry, which has no Name or samples
 	samples []sample
+	last    Moment // of an event that carries it
 }
 
 type sample struct {
@@ -130,7 +131,7 @@ func messageOf(value, header []byte) []int {
 
 // Schemas returns what v has sighted.
 func (v *Survey) Schemas() []*Sighted {
-	return slices.Concat(v.schemas, v.keySchemas, v.carriedSchemas())
+	return slices.Concat(v.schemas, v.keySchemas, v.carriedSchemas(), v.reorderedSchemas())
 }
 
 // KnowsMoreSchemas reports whether l has a plan or a GUID that old lacks. One Survey, and one growth, take only

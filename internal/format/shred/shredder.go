@@ -34,6 +34,8 @@ type Shredder struct {
 	Lenient bool
 	// CommitMs is the commit time of the event whose value comes next. It chooses among the layout's Unframed.
 	CommitMs int64
+	// Timestamp is that event's.
+	Timestamp int64
 
 	tree    *column.Tree
 	vectors []column.Vector
@@ -194,12 +196,16 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	if layout.TakesCarried() {
 		s.carrier = &carrier{plans: map[string]*plan{}}
 	}
+	newestCarried := newestCarried(layout.Plans)
 	for i, p := range layout.Plans {
 		compiled := plan{Plan: p, root: roots[i], completion: completions[i]}
 		if p.Type == Connect {
 			compiled.root.markCarried()
 			compiled.root.noteForeign("the value's own schema has no such field, or too many", func(*column.Node) bool { return true })
 			s.carrier.plans[string(p.Digest)] = &compiled
+			if i == newestCarried {
+				s.carrier.newest = &compiled
+			}
 			continue
 		}
 		if compiled.object, err = s.compileObject(p); err != nil {

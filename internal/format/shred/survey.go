@@ -44,6 +44,8 @@ const (
 type Survey struct {
 	// OnlySchemas leaves members alone.
 	OnlySchemas bool
+	// OfOldRows says that its events do not tell which schema is the newest.
+	OfOldRows bool
 	// IsRegistered, if set, keeps values that only begin as a frame does from crowding out real schemas.
 	IsRegistered func(SchemaName) bool
 
@@ -54,6 +56,11 @@ type Survey struct {
 	sampleBytes int
 	// envelopeLead counts the objects that carry a schema, less the others of a table that has no columns.
 	envelopeLead int
+
+	// planned are the carried schemas that have plans: see carried_order.go.
+	planned         []*Sighted
+	plannedByDigest map[string]*Sighted
+	mayReorder      bool
 
 	outgrown map[int]bool // by the id of a column: see outgrow.go
 	// See namesakes.go.
@@ -68,7 +75,7 @@ type Survey struct {
 
 // Empty reports whether no member was left over, no schema sighted, and no column outgrown.
 func (v *Survey) Empty() bool {
-	return len(v.Root.Members) == 0 && len(v.schemas)+len(v.keySchemas)+len(v.carried) == 0 && !v.HasOutgrown()
+	return len(v.Root.Members) == 0 && len(v.schemas)+len(v.keySchemas)+len(v.carried) == 0 && !v.mayReorder && !v.HasOutgrown()
 }
 
 // A Sighting sums up the values that were seen at one path.

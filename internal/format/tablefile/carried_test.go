@@ -23,7 +23,7 @@ func withCarried(old Layout, survey *shred.Survey) Layout {
 			l, _ = evolve.WithCarried(l, seen.Carried) // the rows of an invalid one say so
 		}
 	}
-	if l.Version == old.Version {
+	if l = l.WithCarriedOrder(survey.Schemas()); l.Version == old.Version && l.Related == old.Related {
 		return old
 	}
 	var stored Layout
@@ -167,6 +167,38 @@ func TestACarriedSchemaMayChange(t *testing.T) {
 	newNamedTable(t).fold(carrying(connectDecimal(10, 2), `"BOI="`)).fold(carrying(connectDecimal(10, 4), `"AQ=="`)).want("payload.n", "unavailable")
 	// A query cannot tell these names apart.
 	newNamedTable(t).fold(carrying(connectType("int32"), "1")).fold(enveloped(`{"type":"int32","field":"N"}`, `{"N":2}`)).want("payload.n", "int: 1 2")
+}
+
+func TestTheNewestCarriedSchemaIsThatOfTheLatestEvent(t *testing.T) {
+	number, text := carrying(connectType("int32"), "100"), carrying(connectType("string"), `"9"`)
+	later := func(x *namedTable, value string) *namedTable {
+		x.nowMs++
+		return x.fold(value).backfill()
+	}
+	// An ALTER is undone, and done again.
+	x := later(later(newNamedTable(t), number), text).want("payload.n", "string: 100 9")
+	later(x, number).want("payload.n", "unavailable")
+	later(x, text).want("payload.n", "string: 100 9 100 9")
+
+	// Two schemas that keep taking turns are both the newest, and stop changing the layout.
+	for range 4 {
+		later(later(x, number), text)
+	}
+	version := x.layout.Version
+	later(later(x, number), text).want("payload.n", "unavailable")
+	if x.layout.Version != version {
+		t.Errorf("the layout has gone from version %d to %d", version, x.layout.Version)
+	}
+
+	// A fold meets the later event first, since that is in a lower partition.
+	for _, c := range []struct{ older, newer, want string }{{text, number, "unavailable"}, {number, text, "string:"}} {
+		for _, newer := range []Event{{CommitMillis: 2}, {CommitMillis: 1, Record: record.Record{Timestamp: 1}}} {
+			x := newNamedTable(t)
+			newer.Value = []byte(c.newer)
+			x.grow([]Event{newer, {Partition: 1, CommitMillis: 1, Record: record.Record{Value: []byte(c.older)}}})
+			x.want("payload.n", c.want)
+		}
+	}
 }
 
 func TestAMemberThatItsOwnSchemaGivesNoColumnIsNoSilentNull(t *testing.T) {

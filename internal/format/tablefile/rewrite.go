@@ -83,6 +83,9 @@ func NewRewriter(layout Layout, options RewriteOptions) (*Rewriter, error) {
 		return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
 	}
 	r.writer = &Writer{file: f, shredder: shredder, rewriter: r, summed: make([]int, len(f.vectors))}
+	if options.Survey != nil {
+		options.Survey.OfOldRows = true
+	}
 	r.writer.Survey(options.Survey)
 	r.writer.SetQuarantine(options.Quarantine)
 	for _, id := range layout.Orphans() {

@@ -104,6 +104,7 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	schemas := w.addHeaders(r.Headers)
 	w.setKey(r.Key, schemas.key)
 	w.shredder.CommitMs = commitMillis
+	w.shredder.Timestamp = r.Timestamp
 	w.addValue(place{partition, offset}, r.Value, schemas.value, commitMillis)
 
 	w.file.addRun(run)

@@ -186,7 +186,7 @@ func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old sh
 	}
 	schemas = append(schemas, s.otherPlanned(old, schemas)...)
 	layout, err := grow(old, schemas, refuse)
-	layout = withCarried(layout, carried)
+	layout = withCarried(layout, carried).WithCarriedOrder(carried)
 	layout = layout.WithNewest(s.newest(topicName + valueSuffix))
 	if err != nil || !layout.Unrelated() {
 		return layout, err
