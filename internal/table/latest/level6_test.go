@@ -33,8 +33,10 @@ func (w *world) goBackToLevel6(stop func()) {
 
 	var fields map[string]json.RawMessage
 	keyFormat := envelope.Format{Tag: "LT", Version: 1}
-	w.Must(keyFormat.Unmarshal(stored.Encode(), &fields))
+	w.Must(json.Unmarshal(envelope.JSON(stored), &fields))
 	delete(fields, "moved")
+	delete(fields, "edition")
+	delete(fields, "removal")
 	fields["floor"] = must(json.Marshal(object))
 	root := w.Table(w.x).Root
 	bare := *root
