@@ -51,3 +51,12 @@ func SetDrained(ctx context.Context, c *cluster.Cluster, role, name string, drai
 	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{op}})
 	return err
 }
+
+// DrainBeside drains a node only while another of its role is not drained. Otherwise it fails with catalog.ErrConflict.
+func DrainBeside(ctx context.Context, c *cluster.Cluster, role, name, other string) error {
+	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{
+		If:   []catalog.Cond{catalog.Empty(catalog.Key(drainPrefix(role) + other))},
+		Then: []catalog.Op{catalog.Put(drainPrefix(role)+name, nil)},
+	})
+	return err
+}
