@@ -31,6 +31,9 @@ type compareCmd struct {
 	OldCA        string `name:"old-ca" group:"The old cluster's security" type:"path" placeholder:"FILE" help:"Connect with TLS, and trust these authorities in place of the system's."`
 	OldUser      string `group:"The old cluster's security" placeholder:"NAME" help:"Log in as this user, with the password in TARN_OLD_PASSWORD. It must see every topic and group."`
 	OldMechanism string `group:"The old cluster's security" default:"SCRAM-SHA-512" enum:"PLAIN,SCRAM-SHA-256,SCRAM-SHA-512" help:"PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512."`
+	// Reaches a cluster that has only SASL_PLAINTEXT with PLAIN; there is no gain to measure. Off because the network then sees
+	// the password. Turn it on only in a network that you trust. See journal/bugs/compare-sends-a-password-in-clear.md.
+	OldInsecure bool `env:"-" group:"The old cluster's security" help:"Allow PLAIN without TLS, which shows the network the password."`
 }
 
 func (c *compareCmd) Run(ctx context.Context) error {
@@ -52,11 +55,15 @@ func (c *compareCmd) Run(ctx context.Context) error {
 
 func (c *compareCmd) oldOptions() ([]kgo.Opt, error) {
 	options := []kgo.Opt{kgo.SeedBrokers(c.Old...)}
-	if c.OldTLS || c.OldCA != "" {
+	encrypts := c.OldTLS || c.OldCA != ""
+	if encrypts {
 		options = append(options, kgo.Dialer(login.DialTLS(c.OldCA)))
 	}
 	if c.OldUser == "" {
 		return options, nil
+	}
+	if c.OldMechanism == "PLAIN" && !encrypts && !c.OldInsecure {
+		return nil, errors.New("refusing to send the old cluster a password without TLS; give --old-tls or --old-ca, or else --old-insecure")
 	}
 	password := os.Getenv("TARN_OLD_PASSWORD")
 	if password == "" {
