@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"testing"
 
@@ -9,7 +10,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/audit/audittest"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/txn"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -94,4 +97,47 @@ func TestABrokerWithoutTransactionsRefusesThem(t *testing.T) {
 	req.TransactionID = new("x")
 	expect(t, "Produce", ask[*kmsg.ProduceResponse](c, req).Topics[0].Partitions[0].ErrorCode, want)
 	expect(t, "features", len(ask[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3}).FinalizedFeatures), 0)
+}
+
+// offsetFrom returns a TxnOffsetCommit from outside group "g", which needs no AddOffsetsToTxn.
+func offsetFrom(name string, producer, at int64) *kmsg.TxnOffsetCommitRequest {
+	return &kmsg.TxnOffsetCommitRequest{Version: 5, TransactionalID: name, ProducerID: producer, Group: "g", Generation: -1, Topics: []kmsg.TxnOffsetCommitRequestTopic{
+		{Topic: "t", Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{{Offset: at}}},
+	}}
+}
+
+func startProducer(c *client, name string) *kmsg.InitProducerIDResponse {
+	return ask[*kmsg.InitProducerIDResponse](c, &kmsg.InitProducerIDRequest{TransactionalID: &name, TransactionTimeoutMillis: 60_000})
+}
+
+func TestOffsetsThatMeetTheLimitOnOpenTransactionsGetAnErrorThatClientsRetry(t *testing.T) {
+	limits := limit.New(limit.Config{TransactionalIDs: 10, OpenTransactions: 1, GroupBytes: 1 << 20, UserPercent: 100, Logger: slog.New(slog.DiscardHandler)})
+	c := newLimitedFixture(t, limits).dial()
+	commit := openTransaction(t, c)
+	second := startProducer(c, "y").ProducerID
+	stage := func() int16 {
+		return ask[*kmsg.TxnOffsetCommitResponse](c, offsetFrom("y", second, 1)).Topics[0].Partitions[0].ErrorCode
+	}
+
+	added := ask[*kmsg.AddOffsetsToTxnResponse](c, &kmsg.AddOffsetsToTxnRequest{TransactionalID: "y", ProducerID: second, Group: "g"})
+	expect(t, "AddOffsetsToTxn", added.ErrorCode, kerr.CoordinatorLoadInProgress.Code)
+	expect(t, "TxnOffsetCommit", stage(), kerr.CoordinatorLoadInProgress.Code)
+	expect(t, "EndTxn", ask[*kmsg.EndTxnResponse](c, commit).ErrorCode, 0)
+	expect(t, "its retry", stage(), 0)
+}
+
+func TestARewindInATransactionAndAnAbortByASuccessorAreAudited(t *testing.T) {
+	trail := audittest.New()
+	c := newFixture(t, func(cfg *Config) { cfg.Audit = trail.Log }).dial()
+	producer := startProducer(c, "x").ProducerID
+	trail.Expect(t)
+	ask[kmsg.Response](c, offsetFrom("x", producer, 5))
+	trail.Expect(t, anonymous+"set offsets | g | in a transaction: t/0 to 5 | done")
+	ask[kmsg.Response](c, offsetFrom("x", producer, 10))
+	ask[kmsg.Response](c, &kmsg.EndTxnRequest{TransactionalID: "x", ProducerID: producer, Commit: true})
+	trail.Expect(t)
+	ask[kmsg.Response](c, offsetFrom("x", producer, 0))
+	trail.Expect(t, anonymous+"set offsets | g | in a transaction: t/0 to 0 | done")
+	startProducer(c, "x")
+	trail.Expect(t, anonymous+"abort transaction | x | by InitProducerId | done")
 }

@@ -276,6 +276,7 @@ func (g *group) applyCommit(now time.Time, commit *Commit, leftOver map[Partitio
 				errs[i] = kerr.IllegalGeneration // as for a lost partition of an incremental member: the client aborts
 			} else {
 				errs[i] = g.stage(now, commit, p, o, consumed)
+				rewinds = rewinds || commit.fromOutside() && m == back
 			}
 			continue
 		}

@@ -187,3 +187,29 @@ func TestACommitIsJudgedByTheOffsetThatATransactionHasJustCommitted(t *testing.T
 		}
 	})
 }
+
+func TestLateOffsetsAreRefusedAfterTheGroupHasBeenWithAnotherBroker(t *testing.T) {
+	simulate(t, func(w *world) {
+		first := w.start(blind)
+		w.transact(first, outside, 1, lane.Committed)
+		held := first.connect()
+		other := w.start(blind)
+		moved := w.ledger.begin()
+		w.persist(func() error { return w.tryStaging(other, moved, outside, 5) })
+		w.ledger.end(moved, lane.Committed)
+		open := w.ledger.begin()
+		w.expectOutcome(w.tryStaging(other, open, outside, 12), nil)
+		other.kill()
+
+		for range 3 {
+			_, err := first.carryOut(w.Context(), "g", Commit{In: open, Caller: outside, Offsets: offsetIn(0, 5), Connection: held, Arrived: time.Now()})
+			if err == nil {
+				w.Fatal("the late offset was staged")
+			}
+		}
+		time.Sleep(time.Second)
+		w.expectOutcome(w.tryStaging(first, open, outside, 13), nil)
+		w.ledger.end(open, lane.Committed)
+		w.expect(first, 13)
+	})
+}

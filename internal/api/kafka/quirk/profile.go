@@ -29,6 +29,9 @@ type Profile struct {
 	// AbortsByRenewing: if its abort is refused with UNKNOWN_PRODUCER_ID, it sends InitProducerId instead, and tells
 	// its application nothing. It also doubles its wait at each reconnection, up to ten seconds.
 	AbortsByRenewing bool
+	// ForgetsTransactions: when a batch is refused for its epoch or its order, it asks for a new epoch by itself,
+	// and forgets that it had a transaction. Its commit then sends nothing, and succeeds.
+	ForgetsTransactions bool
 	// MetadataMinAge is how long it goes without asking for metadata again, whatever it is told.
 	// It holds a refused partition back meanwhile, and keeps a leader that has died.
 	MetadataMinAge time.Duration
@@ -128,7 +131,7 @@ func profileOf(name, version string) Profile {
 	case sarama:
 		return Profile{mayRestamp: true, isSarama: true, followsController: true, retriesByDefault: true, ceiling: saramaCeiling}
 	case kafkaPython:
-		return Profile{consumerFailsAtHangUps: true, DropsRepliesAtHangUps: true, followsController: true, retriesByDefault: atLeast(version, 3, 0, 0), ceiling: kafkaPythonCeiling}
+		return Profile{consumerFailsAtHangUps: true, DropsRepliesAtHangUps: true, ForgetsTransactions: true, followsController: true, retriesByDefault: atLeast(version, 3, 0, 0), ceiling: kafkaPythonCeiling}
 	case tarnsTools:
 		return Profile{IgnoresMetadata: true}
 	}
