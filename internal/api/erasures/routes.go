@@ -80,7 +80,7 @@ func Mount(routes *gate.Router, cfg Config) {
 		resource := access.Topic(r.PathValue("topic"))
 		return rights.Allows(access.Read, resource) && rights.Allows(access.Delete, resource)
 	})
-	routes.Handle("GET /erasures/{topic}/scope", eraser, serve(s.scope))
+	routes.Handle("GET /erasures/{topic}/scope", eraser.AuditedIfRefused("erase", "topic"), serve(s.scope))
 	routes.Handle("POST /erasures/{topic}/search", eraser, serve(s.search))
 	routes.Handle("POST /erasures/{topic}", eraser.Audited("erase", "topic"), serve(s.submit))
 	routes.Handle("GET /erasures/{topic}", gate.Topic(access.Describe, "topic"), serve(s.list))
