@@ -33,7 +33,7 @@ type compareCmd struct {
 	OldMechanism string `group:"The old cluster's security" default:"SCRAM-SHA-512" enum:"PLAIN,SCRAM-SHA-256,SCRAM-SHA-512" help:"PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512."`
 	// Reaches a cluster that has only SASL_PLAINTEXT with PLAIN; there is no gain to measure. Off because the network then sees
 	// the password. Turn it on only in a network that you trust. See journal/bugs/compare-sends-a-password-in-clear.md.
-	OldInsecure bool `env:"-" group:"The old cluster's security" help:"Allow PLAIN without TLS, which shows the network the password."`
+	OldInsecure bool `env:"-" group:"The old cluster's security" help:"Allow PLAIN without TLS, exposing the password."`
 }
 
 func (c *compareCmd) Run(ctx context.Context) error {
