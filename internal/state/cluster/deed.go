@@ -36,6 +36,9 @@ var (
 	// ErrLogBucketsTaken refuses a main bucket whose log buckets have gone on with another.
 	ErrLogBucketsTaken = fmt.Errorf("a restore or a move has given these log buckets to another copy of this bucket, "+
 		"or it has lost %s, which `tarn move --old-bucket-gone` replaces: %w", deedFolder, objstore.ErrForeignLogBucket)
+	// ErrStrangeLogBuckets keeps a node or a tool from log buckets that only have the names of the cluster's.
+	ErrStrangeLogBuckets = errors.New("two of these log buckets lack the cluster's mark, so check --log-endpoints; " +
+		"if they have been emptied, and no compactor runs, adopt them with `tarn move --old-bucket-gone --accept-missing`")
 	// ErrMayBeACopy refuses a restore that could take the log buckets of a cluster that still needs them.
 	ErrMayBeACopy = errors.New("this may be a copy of the cluster's bucket, whose garbage collection would delete the original's events in the log buckets")
 )
@@ -112,14 +115,28 @@ func (d Deed) checkAddress(ctx context.Context, store objstore.Store) error {
 }
 
 // checkLogOwner fails if the log buckets are another cluster's, or another main bucket's.
-func (c *Cluster) checkLogOwner(ctx context.Context) error {
+func (c *Cluster) checkLogOwner(ctx context.Context) (objstore.Ownership, error) {
 	owner, err := c.store.Log().CheckOwner(ctx, c.identity.ID)
 	if err != nil || owner.Deed == "" || c.moving {
-		return err
+		return owner, err
 	}
 	_, err = Deed(owner.Deed).read(ctx, c.store)
 	if errors.Is(err, objstore.ErrNotFound) {
-		return ErrLogBucketsTaken
+		return owner, ErrLogBucketsTaken
+	}
+	return owner, err
+}
+
+// admitLogBuckets is checkLogOwner for a member that joins. Only one that has seen the marks can know that they were lost.
+func (c *Cluster) admitLogBuckets(ctx context.Context) error {
+	owner, err := c.checkLogOwner(ctx)
+	if err != nil || !owner.Strange || c.moving {
+		return err
+	}
+	// A restore has told of the loss in its account, and they are marked when that is accepted.
+	seal, err := catalog.Get(ctx, c.catalog, SealKey)
+	if err == nil && seal.Revision == 0 {
+		return ErrStrangeLogBuckets
 	}
 	return err
 }

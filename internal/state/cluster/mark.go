@@ -163,7 +163,7 @@ func (c *Cluster) MarkLightly(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkLogOwner(ctx); err != nil {
+	if _, err := c.checkLogOwner(ctx); err != nil {
 		return err
 	}
 	named := decodeMarked(seen.marked)

@@ -141,8 +141,10 @@ func (l *LogStore) survey(ctx context.Context, cluster string) (s survey, _ erro
 
 // Ownership is what the log buckets' marks say.
 type Ownership struct {
-	Claimed bool   // one of them is the cluster's
-	Whole   bool   // enough are intact that no stored object is lost
+	Claimed bool // one of them is the cluster's
+	Whole   bool // enough are intact that no stored object is lost
+	// Strange says that those without a mark could store an object among themselves.
+	Strange bool
 	Deed    string // the newest that PutDeed was given, if any
 }
 
@@ -152,7 +154,11 @@ func (l *LogStore) CheckOwner(ctx context.Context, cluster string) (Ownership, e
 		return Ownership{Whole: true}, nil
 	}
 	s, err := l.survey(ctx, cluster)
-	return Ownership{Claimed: s.intact != 0, Whole: l.isWhole(s.intact), Deed: s.deed}, err
+	var unmarked uint8
+	for _, b := range s.unmarked {
+		unmarked |= b.bit
+	}
+	return Ownership{Claimed: s.intact != 0, Whole: l.isWhole(s.intact), Strange: l.isStoredIn(unmarked), Deed: s.deed}, err
 }
 
 // PutDeed has the log buckets name a deed. Before the first, it preserves every object whose copies are all in one zone.
