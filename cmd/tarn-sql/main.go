@@ -5,20 +5,22 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"slices"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
 
 	"github.com/tarnhq/tarn/internal/api/sqlbox"
+	"github.com/tarnhq/tarn/internal/base/usertext"
 	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/cli/shell"
 	"github.com/tarnhq/tarn/internal/dev/up"
@@ -41,6 +43,8 @@ type cli struct {
 	// Keeps a query from this machine's files; that gain is not a figure, and was not measured. Off because one's own
 	// queries may import and export. Turn it on for SQL that somebody else wrote. See journal/sql-in-a-box.md.
 	Sandbox bool `help:"Allow only queries, with no access to this machine's files."`
+	// SelectFrom is for `tarn erase --where`, which gives a condition in place of statements.
+	SelectFrom string `hidden:"" env:"-"`
 
 	login.Flags
 	serveFlags
@@ -95,7 +99,7 @@ func (c *cli) run() (err error) {
 		return err
 	}
 	s := session{
-		Query: c.Query, Format: c.Format, Verbose: c.Verbose,
+		Query: c.Query, Format: c.Format, Verbose: c.Verbose, SelectFrom: c.SelectFrom,
 		Dir: c.TempDir, DiskBytes: cmp.Or(int64(c.MaxDisk), query.DefaultDiskBytes), MemoryBytes: int64(c.MaxMemory),
 	}
 	cluster := query.Config{Catalog: c.Iceberg, Authorization: user.Authorization(), DialTLS: login.DialTLS(user.CA)}
@@ -112,6 +116,7 @@ func (c *cli) run() (err error) {
 type session struct {
 	Query                  *string
 	Format, Dir, History   string
+	SelectFrom             string
 	Verbose                bool
 	DiskBytes, MemoryBytes int64
 }
@@ -121,11 +126,14 @@ func (s session) interactive() bool { return s.Query == nil && term.IsTerminal(i
 func (s session) run(open func(context.Context, query.Config) (*query.Engine, error), cfg query.Config) (err error) {
 	interactive := s.interactive()
 	if s.Query == nil && !interactive {
-		script, err := io.ReadAll(os.Stdin)
+		script, err := usertext.Read(os.Stdin, "standard input")
 		if err != nil {
 			return err
 		}
-		s.Query = new(string(script))
+		if !utf8.ValidString(script) {
+			return errors.New("the statements are not in UTF-8; save them as that")
+		}
+		s.Query = &script
 	}
 	endings := []os.Signal{syscall.SIGTERM, syscall.SIGHUP}
 	if !interactive {
@@ -140,6 +148,13 @@ func (s session) run(open func(context.Context, query.Config) (*query.Engine, er
 		return err
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
+	if s.SelectFrom != "" && !interactive {
+		selected, err := engine.Select(ctx, s.SelectFrom, *s.Query)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(os.Stdout).Encode(selected)
+	}
 	sh := shell.Shell{Engine: engine, Format: s.Format, Verbose: s.Verbose || interactive, Out: os.Stdout, Err: os.Stderr}
 	if !interactive {
 		return sh.Run(ctx, *s.Query)

@@ -3,14 +3,15 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
 
+	"github.com/tarnhq/tarn/internal/base/usertext"
 	"github.com/tarnhq/tarn/internal/cli/client"
 	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/cli/erase"
@@ -31,6 +32,9 @@ type eraseCmd struct {
 	OffsetsFrom string   `env:"-" placeholder:"FILE" help:"Take offsets from a query's _kafka_partition and _kafka_offset as CSV, or with - from standard input."`
 	Where       string   `env:"-" narrows:"" placeholder:"SQL" help:"Erase the rows of live.<topic> that meet this condition, on any columns."`
 	WholeKeys   bool     `env:"-" help:"With --where or offsets: also erase all other events that have the keys of those."`
+	// Lets a scheduled job pass when most people have no event in a topic; there is no measured gain. Off because a misspelt key
+	// looks just the same. Turn it on for such a job. See journal/erasure.md.
+	AllowUnmatched bool `env:"-" help:"Succeed although some keys or offsets, or the condition, match no event."`
 
 	DryRun   bool `help:"Only show what would be erased."`
 	Yes      bool `env:"-" short:"y" help:"Do not ask."`
@@ -57,6 +61,9 @@ func (c *eraseCmd) Validate() error {
 	if len(c.Partition) > 0 && !byKey {
 		return errors.New("--partition goes only with keys")
 	}
+	if (c.KeysFrom == "-" || c.OffsetsFrom == "-") && !c.Yes && !c.DryRun {
+		return errors.New("the list takes standard input, so no question can be answered; give --dry-run to see what it finds, and then --yes")
+	}
 	return nil
 }
 
@@ -78,8 +85,15 @@ func (c *eraseCmd) Run(ctx context.Context) error {
 	}
 
 	found, err := c.preview(ctx, eraser)
-	if err != nil || c.DryRun {
+	if err != nil {
 		return err
+	}
+	// No receipt is given for a search that has simply failed.
+	if c.DryRun || found.Events == 0 && !c.AllowUnmatched {
+		if err := erase.Shortfall(found.Gaps()); err != nil {
+			return fmt.Errorf("nothing was erased, and %w", err)
+		}
+		return nil
 	}
 	if !c.Yes && !agrees(ctx, found.Events) {
 		return errors.New("nothing was erased; answer yes, or give --yes")
@@ -112,11 +126,17 @@ func (c *eraseCmd) preview(ctx context.Context, eraser *erase.Client) (*erase.Fo
 }
 
 func (c *eraseCmd) wish() (wish erase.Wish, _ error) {
-	keys, keysErr := linesOf(c.KeysFrom)
-	offsets, offsetsErr := linesOf(c.OffsetsFrom)
+	keys, keyNames, keysErr := linesOf(c.KeysFrom)
+	offsets, _, offsetsErr := linesOf(c.OffsetsFrom)
 	if err := errors.Join(keysErr, offsetsErr); err != nil {
 		return wish, err
 	}
+	for i := range c.Key {
+		wish.KeyNames = append(wish.KeyNames, fmt.Sprint("--key number ", i+1))
+	}
+	wish.KeyNames = append(wish.KeyNames, keyNames...)
+	wish.AsBytes = c.KeyFormat != "text"
+	wish.AllowUnmatched = c.AllowUnmatched
 	wish.Partitions = c.Partition
 	wish.WholeKeys = c.WholeKeys
 	if c.Where != "" {
@@ -127,30 +147,32 @@ func (c *eraseCmd) wish() (wish erase.Wish, _ error) {
 	return wish, errors.Join(keysErr, offsetsErr)
 }
 
-// query has tarn-sql find the offsets. The statement goes to its standard input, where no other user of the machine sees it.
-func (c *eraseCmd) query(ctx context.Context, table string) (erasure.Set, error) {
+// query has tarn-sql find the offsets. The condition goes to its standard input, where no other user of the machine sees it.
+func (c *eraseCmd) query(ctx context.Context, table string) (selected erasure.Selection, _ error) {
 	program, err := command.Find("tarn-sql")
 	if err != nil {
-		return nil, err
+		return selected, err
 	}
 	brokers, err := c.locate()
 	if err != nil {
-		return nil, err
+		return selected, err
 	}
 	routes, err := brokers.Routes(ctx)
 	if err != nil {
-		return nil, err
+		return selected, err
 	}
-	sql := exec.CommandContext(ctx, program, "--format", "csv", "--iceberg", routes.URL)
+	sql := exec.CommandContext(ctx, program, "--select-from="+table, "--iceberg", routes.URL)
 	sql.Env = environFor(brokers.Login)
-	sql.Stdin = strings.NewReader(erase.Statement(table, c.Where))
+	sql.Stdin = strings.NewReader(c.Where)
 	var complaint strings.Builder
 	sql.Stderr = &complaint
-	rows, err := sql.Output()
+	answer, err := sql.Output()
 	if err != nil {
-		return nil, fmt.Errorf("the query failed (%w), so nothing was erased: %s", err, strings.TrimSpace(complaint.String()))
+		return selected, fmt.Errorf("the query failed (%w), so nothing was erased: %s", err, strings.TrimSpace(complaint.String()))
 	}
-	return erase.ParseOffsets(erase.Lines(string(rows)))
+	fmt.Fprint(os.Stderr, complaint.String())
+	err = json.Unmarshal(answer, &selected)
+	return selected, err
 }
 
 // environFor passes on a login, and no other setting: one could send the query to another cluster.
@@ -165,17 +187,24 @@ func environFor(user login.Login) []string {
 	return environ
 }
 
-func linesOf(file string) ([]string, error) {
-	var text []byte
-	var err error
+// linesOf returns those of a file that are not empty, and where each is.
+func linesOf(file string) (lines, places []string, err error) {
+	var text string
 	switch file {
 	case "":
 	case "-":
-		text, err = io.ReadAll(os.Stdin)
+		file = "standard input"
+		text, err = usertext.Read(os.Stdin, file)
 	default:
-		text, err = os.ReadFile(file)
+		text, err = usertext.ReadFile(file)
 	}
-	return erase.Lines(string(text)), err
+	for i, line := range usertext.Lines(text) {
+		if line != "" {
+			lines = append(lines, line)
+			places = append(places, fmt.Sprintf("the key on line %d of %s", i+1, file))
+		}
+	}
+	return lines, places, err
 }
 
 // agrees asks whether to erase. The end of the input means no.
@@ -208,6 +237,8 @@ func (c *eraseCmd) follow(ctx context.Context, eraser *erase.Client, receipts []
 		err = fmt.Errorf("stopped waiting, but the erasure goes on: %w", err)
 	} else if slices.ContainsFunc(receipts, func(r erasure.Receipt) bool { return r.Stage == erasure.Failed }) {
 		err = errors.New("the erasure has failed")
+	} else {
+		err = erase.Shortfall(receipts[len(receipts)-1].Gaps)
 	}
 	return errors.Join(erase.PrintReceipts(c.printer(), receipts), err)
 }

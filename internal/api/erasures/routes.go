@@ -4,20 +4,22 @@
 package erasures
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"runtime"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/fair"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -28,9 +30,13 @@ import (
 const (
 	answerTimeout   = 25 * time.Second
 	indexCacheBytes = 8 << 20
-	// Searches take a quarter of a broker's processors, within these bounds.
+	// One user's searches take a quarter of a broker's processors, within these bounds.
 	minSearches, maxSearches = 1, 4
 	maxSearchGets            = 32
+	// maxOthers bounds the other requests that are worked on at once. Each may hold something for every partition of a topic.
+	maxOthers = 16
+	// maxWaiting is how many of one user's requests may wait for either kind of turn.
+	maxWaiting = 64
 )
 
 // A CatalogLog says when a restore would bring back a revision. *cataloglog.Recorder implements it.
@@ -45,6 +51,7 @@ type Config struct {
 	Store      objstore.Store
 	Cluster    *cluster.Cluster
 	Topics     *topic.Registry
+	Schemas    *schema.Registry
 	Reader     *read.Reader
 	CatalogLog CatalogLog
 	Now        func() time.Time // only dates receipts
@@ -54,7 +61,6 @@ type server struct {
 	Config
 	index    *index.Reader
 	gatherer *objstore.Gatherer
-	searches *semaphore.Weighted
 }
 
 // A refusal is an error that trying again does not fix.
@@ -74,24 +80,24 @@ func Mount(routes *gate.Router, cfg Config) {
 	s := &server{
 		Config: cfg, index: index.NewReader(cfg.Store, indexCacheBytes),
 		gatherer: objstore.NewGatherer(cfg.Store, maxSearchGets, clean.PickBytes),
-		searches: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/4, minSearches), maxSearches))),
 	}
+	// One user gets half of the slots.
+	searches := fair.NewSlots(2*min(max(runtime.GOMAXPROCS(0)/4, minSearches), maxSearches), maxWaiting)
+	others := fair.NewSlots(maxOthers, maxWaiting)
 	eraser := gate.Where("Read and Delete on the topic", func(rights *access.Rights, r *http.Request) bool {
 		resource := access.Topic(r.PathValue("topic"))
 		return rights.Allows(access.Read, resource) && rights.Allows(access.Delete, resource)
 	})
-	routes.Handle("GET /erasures/{topic}/scope", eraser.AuditedIfRefused("erase", "topic"), serve(s.scope))
-	routes.Handle("POST /erasures/{topic}/search", eraser, serve(s.search))
-	routes.Handle("POST /erasures/{topic}", eraser.Audited("erase", "topic"), serve(s.submit))
-	routes.Handle("GET /erasures/{topic}", gate.Topic(access.Describe, "topic"), serve(s.list))
-	routes.Handle("GET /erasures/{topic}/{id}", gate.Topic(access.Describe, "topic"), serve(s.receipt))
+	routes.Handle("GET /erasures/{topic}/scope", eraser.AuditedIfRefused("erase", "topic"), serve(others, s.scope))
+	routes.Handle("POST /erasures/{topic}/search", eraser, serve(searches, s.search))
+	routes.Handle("POST /erasures/{topic}", eraser.Audited("erase", "topic"), serve(others, s.submit))
+	routes.Handle("GET /erasures/{topic}", gate.Topic(access.Describe, "topic"), serve(others, s.list))
+	routes.Handle("GET /erasures/{topic}/{id}", gate.Topic(access.Describe, "topic"), serve(others, s.receipt))
 }
 
-func serve[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
+func serve[T any](turns *fair.Slots, answer func(*http.Request) (T, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
-		defer cancel()
-		body, err := answer(r.WithContext(ctx))
+		body, err := inTurn(turns, r, answer)
 		refused, isRefusal := errors.AsType[*refusal](err)
 		switch {
 		case isRefusal:
@@ -106,14 +112,32 @@ func serve[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
 	}
 }
 
+// inTurn receives a body first, so that a slow client holds no turn. It grows as it is decoded, so that is part of the turn.
+func inTurn[T any](turns *fair.Slots, r *http.Request, answer func(*http.Request) (T, error)) (none T, _ error) {
+	body, err := io.ReadAll(r.Body)
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return none, refuse(http.StatusRequestEntityTooLarge, "the request is too large; erase fewer keys at once")
+	} else if err != nil {
+		return none, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
+	defer cancel()
+	user := gate.CallerOf(r).Session.User()
+	if err := turns.Enter(ctx, user); err != nil {
+		return none, fmt.Errorf("this broker is busy with other erasures: %w", err)
+	}
+	defer turns.Leave(user)
+
+	r = r.WithContext(ctx)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return answer(r)
+}
+
 // readBody quotes nothing of a body that it cannot decode, since that may be a key.
 func readBody(r *http.Request, into any) error {
 	decoder := json.NewDecoder(r.Body)
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(into)
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return refuse(http.StatusRequestEntityTooLarge, "the request is too large; erase fewer keys at once")
-	}
 	if err != nil {
 		return refuse(http.StatusBadRequest, "the request is malformed")
 	}

@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/eventkey"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/erasure"
@@ -48,22 +50,32 @@ type Query struct {
 	// Keys are those of the events that match. With none, AnyKey must be set.
 	Keys   [][]byte `json:"keys,omitempty"`
 	AnyKey bool     `json:"any_key,omitempty"`
-	// TellKeys asks for those of the matches.
+	// AsBytes says that the Keys were not given as text.
+	AsBytes bool `json:"as_bytes,omitempty"`
+	// TellKeys asks for the values of the matches' keys.
 	TellKeys bool `json:"tell_keys,omitempty"`
 }
 
 // Found is what one step has found.
 type Found struct {
 	Offsets erasure.Set `json:"offsets"`
+	// Unsure are events whose keys may stand for one of the Query's, or cannot be read.
+	Unsure erasure.Set `json:"unsure"`
 	// Left is what the next step must look through. It may be all of Within, while the table is behind.
 	Left erasure.Set `json:"left"`
 	// Matched are the places, among the Query's Keys, of those that some event has.
 	Matched []int    `json:"matched,omitempty"`
 	Keys    [][]byte `json:"keys,omitempty"`
+	// BlankKeys is how many matches have a key that is nobody's, and so not among Keys.
+	BlankKeys int64 `json:"blank_keys,omitempty"`
 	// OldestMs and NewestMs bound the timestamps of the matches.
 	OldestMs int64 `json:"oldest_ms"`
 	NewestMs int64 `json:"newest_ms"`
 }
+
+// SettledScope asks for the Scope whose partitions end before their first event of a transaction that is open, or
+// that is aborted and not yet folded. Consumers may get those, and SQL does not show them.
+const SettledScope = "/scope?settled"
 
 func (s *server) scope(r *http.Request) (Scope, error) {
 	t, err := s.topicOf(r)
@@ -73,7 +85,7 @@ func (s *server) scope(r *http.Request) (Scope, error) {
 	if err := checkUnprotected(t); err != nil {
 		return Scope{}, err
 	}
-	ends, err := s.ends(r.Context(), t)
+	ends, err := s.ends(r.Context(), t, r.URL.Query().Has("settled"))
 	if err != nil {
 		return Scope{}, err
 	}
@@ -94,10 +106,10 @@ func bandOf(t *topic.Topic, partition int32) index.Band {
 }
 
 // ends returns where each partition ends now.
-func (s *server) ends(ctx context.Context, t *topic.Topic) (map[int32]record.Offset, error) {
+func (s *server) ends(ctx context.Context, t *topic.Topic, settled bool) (map[int32]record.Offset, error) {
 	seeks := make([]read.Seek, t.Partitions)
 	for i := range seeks {
-		seeks[i] = read.Seek{Topic: t, Partition: int32(i), Timestamp: read.Latest}
+		seeks[i] = read.Seek{Topic: t, Partition: int32(i), Timestamp: read.Latest, CommittedOnly: settled, Settled: settled}
 	}
 	s.Reader.ListOffsets(ctx, seeks)
 	ends := map[int32]record.Offset{}
@@ -116,32 +128,28 @@ type step struct {
 	Query
 	topic    *topic.Topic
 	deadline time.Time
-	wanted   map[string]int // the place of each of Keys
+	matcher  *matcher
 
 	next               map[int32]record.Offset // every event before it has been seen
-	offsets            map[int32]erasure.Set
-	keys               map[string]bool // of the matches
+	offsets, unsure    map[int32]erasure.Set
+	matched            map[int]bool    // places among Keys
+	told               map[string]bool // see TellKeys
+	blankKeys          int64
 	ranges, keyBytes   int
 	oldestMs, newestMs int64
 }
 
 func (s *server) search(r *http.Request) (Found, error) {
 	st := &step{
-		server: s, wanted: map[string]int{}, oldestMs: math.MaxInt64,
-		next: map[int32]record.Offset{}, offsets: map[int32]erasure.Set{}, keys: map[string]bool{},
+		server: s, oldestMs: math.MaxInt64, next: map[int32]record.Offset{},
+		offsets: map[int32]erasure.Set{}, unsure: map[int32]erasure.Set{}, matched: map[int]bool{}, told: map[string]bool{},
 	}
-	ctx := r.Context()
-	// A body grows as it is decoded, so that waits its turn too.
-	if err := s.searches.Acquire(ctx, 1); err != nil {
-		return Found{}, errors.New("this broker is busy with other searches")
-	}
-	defer s.searches.Release(1)
 	if err := st.begin(r); err != nil {
 		return Found{}, err
 	}
-	whole, err := st.throughTable(ctx)
+	whole, err := st.throughTable(r.Context())
 	if whole {
-		err = st.throughTail(ctx)
+		err = st.throughTail(r.Context())
 	}
 	if err != nil {
 		return Found{}, err
@@ -162,8 +170,8 @@ func (st *step) begin(r *http.Request) (err error) {
 	if len(st.Within) == 0 || slices.ContainsFunc(st.Within, stray) || st.AnyKey == (len(st.Keys) > 0) {
 		return refuse(http.StatusBadRequest, "a search takes offsets of one band, and either keys or any_key")
 	}
-	for i, key := range st.Keys {
-		st.wanted[string(key)] = i
+	if st.matcher, err = st.newMatcher(r.Context(), st.topic, &st.Query); err != nil {
+		return err
 	}
 	st.deadline = time.Now().Add(stepTime)
 	return nil
@@ -176,20 +184,42 @@ func (st *step) hasRoom() bool {
 // see takes the next event of a partition that lies Within.
 func (st *step) see(partition int32, offset record.Offset, event *record.Record) {
 	st.next[partition] = offset + 1
-	// No key is not the empty one.
-	if _, wanted := st.wanted[string(event.Key)]; !st.AnyKey && (!wanted || event.Key == nil) {
-		return
+	if !st.AnyKey {
+		places, unsure := st.matcher.match(event)
+		if unsure {
+			st.add(st.unsure, partition, offset)
+		}
+		if len(places) == 0 {
+			return
+		}
+		for _, place := range places {
+			st.matched[place] = true
+		}
 	}
-	before := st.offsets[partition]
-	st.offsets[partition] = before.Append(erasure.Range{Partition: partition, First: offset, End: offset + 1})
-	st.ranges += len(st.offsets[partition]) - len(before)
+	st.add(st.offsets, partition, offset)
 	if event.Timestamp >= 0 {
 		st.oldestMs = min(st.oldestMs, event.Timestamp)
 		st.newestMs = max(st.newestMs, event.Timestamp)
 	}
-	if event.Key != nil && (st.TellKeys || !st.AnyKey) && !st.keys[string(event.Key)] {
-		st.keys[string(event.Key)] = true
-		st.keyBytes += len(event.Key)
+	if st.TellKeys && event.Key != nil {
+		st.tell(st.matcher.valueOf(event))
+	}
+}
+
+func (st *step) add(sets map[int32]erasure.Set, partition int32, offset record.Offset) {
+	before := sets[partition]
+	sets[partition] = before.Append(erasure.Range{Partition: partition, First: offset, End: offset + 1})
+	st.ranges += len(sets[partition]) - len(before)
+}
+
+func (st *step) tell(value []byte) {
+	switch {
+	case st.told[string(value)]:
+	case eventkey.IsBlank(value):
+		st.blankKeys++
+	default:
+		st.told[string(value)] = true
+		st.keyBytes += len(value)
 	}
 }
 
@@ -288,20 +318,16 @@ func (st *step) seeBatches(w *read.PartitionFetch) error {
 }
 
 func (st *step) found() Found {
-	found := Found{Left: st.Within.From(st.next), OldestMs: st.oldestMs, NewestMs: st.newestMs}
-	var all []erasure.Range
-	for _, offsets := range st.offsets {
-		all = append(all, offsets...)
+	union := func(sets map[int32]erasure.Set) erasure.Set {
+		return erasure.NewSet(slices.Concat(slices.Collect(maps.Values(sets))...)...)
 	}
-	found.Offsets = erasure.NewSet(all...)
-	for key := range st.keys {
-		if st.AnyKey {
-			found.Keys = append(found.Keys, []byte(key))
-		} else {
-			found.Matched = append(found.Matched, st.wanted[key])
-		}
+	found := Found{
+		Offsets: union(st.offsets), Unsure: union(st.unsure), Left: st.Within.From(st.next),
+		Matched: slices.Sorted(maps.Keys(st.matched)), BlankKeys: st.blankKeys, OldestMs: st.oldestMs, NewestMs: st.newestMs,
+	}
+	for key := range st.told {
+		found.Keys = append(found.Keys, []byte(key))
 	}
 	slices.SortFunc(found.Keys, bytes.Compare)
-	slices.Sort(found.Matched)
 	return found
 }

@@ -91,7 +91,7 @@ func (c *Client) Order(ctx context.Context, found *Found, keepSnapshots bool) (r
 	}
 	for _, part := range parts {
 		var receipt erasure.Receipt
-		order := erasures.Submission{Target: found.target, Offsets: part, WholeKeys: found.wholeKeys && len(parts) == 1, KeepSnapshots: keepSnapshots}
+		order := erasures.Submission{Target: found.target, Offsets: part, WholeKeys: found.wholeKeys && len(parts) == 1, KeepSnapshots: keepSnapshots, Gaps: found.Gaps()}
 		err := c.ask(ctx, http.MethodPost, "", order, &receipt)
 		if isConflict(err) {
 			if again := c.afterRestore(ctx, found); again != nil {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestOffsetsAreTakenOnlyIfTheirMeaningIsSure(t *testing.T) {
-	got, err := ParseOffsets(Lines("\"_kafka_partition\",\"_kafka_offset\"\r\n3,8\r\n\n0:5\n3\t7\n3,8"))
+	got, err := ParseOffsets([]string{`"_kafka_partition","_kafka_offset"`, "_kafka_partition;_kafka_offset", "3,8", "0:5", "3\t7", "3;8"})
 	if want := (erasure.Set{{First: 5, End: 6}, {Partition: 3, First: 7, End: 9}}); err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %v, %v", got, err)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -14,7 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/erasure"
 )
 
-// maxShown bounds the partitions and the unused keys that a preview lists for people.
+// maxShown bounds the partitions and the offsets that a preview lists for people.
 const maxShown = 20
 
 func events(n int64) string { return humanize.Comma(n) + " " + english.PluralWord(int(n), "event", "") }
@@ -29,26 +28,24 @@ func date(ms int64) string {
 // Print shows what would be erased.
 func (f *Found) Print(p client.Printer) error {
 	return p.Print(f, func(w io.Writer) {
-		if f.Events == 0 {
-			fmt.Fprintf(w, "No event of %s matches.\n", f.Topic)
-			return
-		}
-		fmt.Fprintf(w, "Found %s in %s, from %s to %s:\n", events(f.Events), f.Topic, date(f.OldestMs), date(f.NewestMs))
-		fmt.Fprintln(w, "PARTITION\tEVENTS\tFIRST OFFSET\tLAST OFFSET")
-		for _, p := range f.Partitions[:min(len(f.Partitions), maxShown)] {
-			fmt.Fprintf(w, "%d\t%d\t%d\t%d\n", p.Partition, p.Events, p.First, p.Last)
-		}
-		if more := len(f.Partitions) - maxShown; more > 0 {
-			fmt.Fprintf(w, "and %d more\n", more)
-		}
-		if n := len(f.UnusedKeys); n > 0 {
-			numbers := strings.Trim(fmt.Sprint(f.UnusedKeys[:min(n, maxShown)]), "[]")
-			fmt.Fprintf(w, "Keys without an event: %d (number %s)\n", n, numbers)
-		}
-		if f.EmptyOffsets > 0 {
-			fmt.Fprintf(w, "Offsets without an event: %d\n", f.EmptyOffsets)
-		}
+		f.printEvents(w)
+		f.printGaps(w)
 	})
+}
+
+func (f *Found) printEvents(w io.Writer) {
+	if f.Events == 0 {
+		fmt.Fprintf(w, "No event of %s matches.\n", f.Topic)
+		return
+	}
+	fmt.Fprintf(w, "Found %s in %s, from %s to %s:\n", events(f.Events), f.Topic, date(f.OldestMs), date(f.NewestMs))
+	fmt.Fprintln(w, "PARTITION\tEVENTS\tFIRST OFFSET\tLAST OFFSET")
+	for _, p := range f.Partitions[:min(len(f.Partitions), maxShown)] {
+		fmt.Fprintf(w, "%d\t%d\t%d\t%d\n", p.Partition, p.Events, p.First, p.Last)
+	}
+	if more := len(f.Partitions) - maxShown; more > 0 {
+		fmt.Fprintf(w, "and %d more\n", more)
+	}
 }
 
 // doing says what an erasure is at.
@@ -83,6 +80,11 @@ func PrintReceipts(p client.Printer, receipts []erasure.Receipt) error {
 func printReceipt(w io.Writer, r *erasure.Receipt) {
 	fmt.Fprintf(w, "Receipt %s\n", r.ID)
 	fmt.Fprintf(w, "  Erases\t%s of %s\n", events(r.Events), r.Topic)
+	if r.MayLeaveEvents() {
+		fmt.Fprintf(w, "  INCOMPLETE\tother events may be left: %s\n", describe(r.Gaps))
+	} else if r.Unmatched > 0 {
+		fmt.Fprintf(w, "  Unmatched\t%s, which was allowed\n", describe(r.Gaps))
+	}
 	fmt.Fprintf(w, "  Ordered\t%s, by %s\n", date(r.RequestedMs), r.User)
 	fmt.Fprintf(w, "  State\t%s\n", doing(r, false))
 	if r.Stage.IsHidden() {
@@ -108,7 +110,11 @@ func PrintList(p client.Printer, receipts []erasure.Receipt) error {
 		fmt.Fprintln(w, "RECEIPT\tORDERED\tUSER\tEVENTS\tSTATE")
 		for i := range receipts {
 			r := &receipts[i]
-			fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", r.ID, date(r.RequestedMs), cmp.Or(r.User, "-"), r.Events, r.Stage)
+			state := string(r.Stage)
+			if r.MayLeaveEvents() {
+				state += ", INCOMPLETE"
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", r.ID, date(r.RequestedMs), cmp.Or(r.User, "-"), r.Events, state)
 		}
 	})
 }

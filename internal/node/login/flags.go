@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"strings"
+
+	"github.com/tarnhq/tarn/internal/base/usertext"
 )
 
 // Flags say who a client command is, in a secured cluster.
@@ -34,8 +36,8 @@ func ReadSecret(file, variable string) (string, error) {
 	if file == "" {
 		return os.Getenv(variable), nil
 	}
-	data, err := os.ReadFile(file)
-	secret := strings.TrimRight(string(data), "\r\n")
+	text, err := usertext.ReadFile(file)
+	secret := strings.TrimRight(text, "\r\n")
 	if err == nil && secret == "" {
 		err = fmt.Errorf("%s is empty", file)
 	}

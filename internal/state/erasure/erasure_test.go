@@ -39,7 +39,12 @@ func TestASetHasExactlyTheOffsetsOfItsRanges(t *testing.T) {
 		if err := s.UnmarshalText(text); err != nil || s.Count() != count {
 			t.Fatalf("%v from %v gives %v, %v", ranges, firsts, s, err)
 		}
+		cut := NewSet(draw(), draw(), draw(), draw(), draw(), draw())
+		rest := s.Without(cut)
 		for range 50 {
+			if r := draw(); rest.Has(r.Partition, r.First) != (model[r.Partition][r.First] && !cut.Has(r.Partition, r.First)) {
+				t.Fatalf("%v without %v is %v", s, cut, rest)
+			}
 			r := draw()
 			if s.Overlaps(r) != slices.Contains(model[r.Partition][r.First:r.End], true) || s.Has(r.Partition, r.First) != model[r.Partition][r.First] {
 				t.Fatalf("%v is wrong about %v", s, r)
@@ -65,6 +70,12 @@ func TestStoredFormsStayReadable(t *testing.T) {
 	keepsItsForm(t, "record.v1", recordFormat, Record{
 		Receipt: receipt, Epoch: 1, Reached: map[int32]record.Offset{7: 9}, Sequence: 2, RemovedIn: 3, Expiring: true, Copies: "c", Salvage: []topic.ID{{2}},
 	})
+
+	request.Gaps = Gaps{Unsure: 8, Warned: true, Unmatched: 10, Excused: 9}
+	receipt.Request = request
+	keepsItsForm(t, "order.v2", orderFormat, Order{Request: request, Offsets: Set{{0, 0, 1}}})
+	keepsItsForm(t, "receipt.v2", receiptFormat, receipt)
+	keepsItsForm(t, "record.v2", recordFormat, Record{Receipt: receipt, Epoch: 1})
 }
 
 func FuzzDecodeErasure(f *testing.F) {

@@ -23,9 +23,9 @@ const (
 )
 
 var (
-	orderFormat   = envelope.Format{Tag: "EO", Version: 1}
+	orderFormat   = envelope.Format{Tag: "EO", Version: 2, Oldest: 1}
 	copiesFormat  = envelope.Format{Tag: "EC", Version: 1}
-	receiptFormat = envelope.Format{Tag: "ET", Version: 1}
+	receiptFormat = envelope.Format{Tag: "ET", Version: 2, Oldest: 1}
 )
 
 // An Order says which events to erase.

@@ -15,6 +15,7 @@ func TestSplitEndsStatementsOnlyAtBareSemicolons(t *testing.T) {
 		`e'\';'; '\'; b`:              {`e'\';'`, `'\'`, "b"},
 		"$$;$$ $t$ $$; $t$; a$b$; $1": {"$$;$$ $t$ $$; $t$", "a$b$", "$1"},
 		"a /* /* ; */ ; */ b;":        {"a /* /* ; */ ; */ b", ""},
+		"-- x\ra; b":                  {"a", "b"},
 		"a; 'open;":                   {"a", "'open;"},
 		"/* open;":                    {"/* open;"},
 	} {

@@ -7,7 +7,7 @@ import (
 
 var (
 	// token matches one piece of SQL, or only the opening of a piece that has no end.
-	token       = regexp.MustCompile(`(?s)^(?:--[^\n]*|[eE]'(?:[^'\\]|\\.|'')*'|[eE]'|'[^']*'|"[^"]*"|\$(?:[\pL_][\pL\d_]*)?\$|[\pL_][\pL\d_$]*|/\*|.)`)
+	token       = regexp.MustCompile(`(?s)^(?:--[^\r\n]*|[eE]'(?:[^'\\]|\\.|'')*'|[eE]'|'[^']*'|"[^"]*"|\$(?:[\pL_][\pL\d_]*)?\$|[\pL_][\pL\d_$]*|/\*|.)`)
 	commentMark = regexp.MustCompile(`/\*|\*/`)
 )
 

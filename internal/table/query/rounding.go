@@ -1,0 +1,139 @@
+package query
+
+// DuckDB converts both sides of a comparison to one type, and rounds where it must. Two people's ids can then be equal.
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// From these on, a float and a double stand for several integers.
+const maxExactFloat, maxExactDouble = 1 << 24, 1 << 53
+
+var (
+	integerType = regexp.MustCompile(`^U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)$`)
+	plainNumber = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d{1,3})?$`)
+	// These match what a date has no room for, and a timestamp.
+	timeOfDay       = regexp.MustCompile(`\d[ T][0:.]*[1-9]`)
+	finerThanMicros = regexp.MustCompile(`:\d\d\.\d{6}0*[1-9]`)
+)
+
+// casts are the conversions of columns that a statement may make without its writer's knowledge.
+type casts struct {
+	toDouble, toFloat bool // of integers and decimals
+	fromText          bool // to numbers
+}
+
+// A cast is a node of a plan, if its Type says so.
+type cast struct {
+	Type     string
+	To       castType `json:"return_type"`
+	Children []struct {
+		Type   string
+		From   castType `json:"return_type"`
+		At     uint64   `json:"query_location"`
+		Length uint64   `json:"query_location_length"`
+	}
+}
+
+type castType struct {
+	ID   string
+	Info struct{ Scale int64 } `json:"type_info"`
+}
+
+// castsOf needs stand-ins for the statement's tables. It refuses one with a constant that would be rounded.
+func (e *Engine) castsOf(ctx context.Context, statement string) (found casts, _ error) {
+	rows, err := e.conn.QueryContext(ctx, `
+		SELECT value::VARCHAR FROM json_tree(json_serialize_plan(`+literal(statement)+`, optimize := false, skip_null := true, skip_empty := true))
+		WHERE type = 'OBJECT' AND (value->>'type') = 'OPERATOR_CAST'`)
+	if err != nil {
+		return found, err
+	}
+	defer rows.Close()
+	// Whoever casts text has said what it means.
+	isExplicit := strings.Contains(statement, "::") || hasWord(statement, "cast") || hasWord(statement, "try_cast")
+	for rows.Next() {
+		var text []byte
+		var c cast
+		if err := rows.Scan(&text); err != nil {
+			return found, err
+		}
+		if err := json.Unmarshal(text, &c); err != nil {
+			return found, err
+		}
+		for _, child := range c.Children {
+			isExact := integerType.MatchString(child.From.ID) || child.From.ID == "DECIMAL"
+			switch {
+			case child.Type == "VALUE_CONSTANT":
+				if child.At < uint64(len(statement)) && c.To.rounds(statement[child.At:min(child.At+child.Length, uint64(len(statement)))]) {
+					return found, fmt.Errorf("a constant of the condition would be rounded to %s, and could match other people's events; compare text in _kafka_original instead", c.To.ID)
+				}
+			case isExact:
+				found.toDouble = found.toDouble || c.To.ID == "DOUBLE"
+				found.toFloat = found.toFloat || c.To.ID == "FLOAT"
+			case child.From.ID == "VARCHAR" && !isExplicit:
+				found.fromText = found.fromText || integerType.MatchString(c.To.ID) || slices.Contains([]string{"DECIMAL", "FLOAT", "DOUBLE"}, c.To.ID)
+			}
+		}
+	}
+	return found, rows.Err()
+}
+
+// rounds reports whether a constant, as it is written, would become another value.
+func (t castType) rounds(constant string) bool {
+	constant = strings.Trim(constant, "' ")
+	switch {
+	case t.ID == "DATE":
+		return timeOfDay.MatchString(constant)
+	case strings.HasPrefix(t.ID, "TIMESTAMP"):
+		return finerThanMicros.MatchString(constant)
+	case !plainNumber.MatchString(constant):
+		return false
+	}
+	exact, _ := new(big.Rat).SetString(constant)
+	if bits := map[string]int{"FLOAT": 32, "DOUBLE": 64}[t.ID]; bits > 0 {
+		// A cell stands for the shortest number that rounds to it.
+		nearest, _ := strconv.ParseFloat(constant, bits)
+		shortest, isFinite := new(big.Rat).SetString(strconv.FormatFloat(nearest, 'e', -1, bits))
+		return !isFinite || shortest.Cmp(exact) != 0
+	}
+	scale := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(t.Info.Scale), nil))
+	return (integerType.MatchString(t.ID) || t.ID == "DECIMAL") && !exact.Mul(exact, scale).IsInt()
+}
+
+// mayRound returns the condition under which a cell could pass for another value.
+func (k casts) mayRound(cell string, c *column.Column) string {
+	beyond := func(bound int64) string { return fmt.Sprintf("abs(%s::DOUBLE) >= %d", cell, bound) }
+	isExact := c.Kind == column.Int || c.Kind == column.Long || c.Kind == column.Decimal
+	item := fmt.Sprint("_kafka_item", c.ID)
+	anyOf := func(list string, c *column.Column) string {
+		return fmt.Sprintf("len(list_filter(%s, lambda %s: %s)) > 0", list, item, k.mayRound(item, c))
+	}
+	switch {
+	case c.Kind == column.Float, isExact && k.toFloat:
+		return beyond(maxExactFloat)
+	case c.Kind == column.Double, isExact && k.toDouble:
+		return beyond(maxExactDouble)
+	case c.Kind == column.String && k.fromText: // '017' and '16.6' equal 17
+		return fmt.Sprintf("TRY_CAST(%[1]s AS DOUBLE) IS NOT NULL AND TRY_CAST(%[1]s AS HUGEINT)::VARCHAR IS DISTINCT FROM %[1]s", cell)
+	case c.Kind == column.List:
+		return anyOf(cell, &c.Children[0])
+	case c.Kind == column.Map:
+		return anyOf("map_values("+cell+")", &c.Children[1])
+	case c.Kind == column.Struct:
+		members := []string{"false"}
+		for i, member := range c.Children {
+			members = append(members, k.mayRound("struct_extract("+cell+", "+literal(member.Name)+")", &c.Children[i]))
+		}
+		return "(" + strings.Join(members, " OR ") + ")"
+	}
+	return "false"
+}

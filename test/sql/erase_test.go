@@ -1,0 +1,163 @@
+package sql
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sr"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/state/erasure"
+	"github.com/tarnhq/tarn/internal/table/query"
+	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
+)
+
+func spellOffsets(offsets erasure.Set) string {
+	var all []string
+	for _, r := range offsets {
+		for offset := r.First; offset < r.End; offset++ {
+			all = append(all, fmt.Sprint(offset))
+		}
+	}
+	return strings.Join(all, " ")
+}
+
+func TestAnErasuresConditionTakesExactMatchesAndCountsWhatItCannotJudge(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, StoreProfile: "none"})
+	c.CreateTopic("orders", 1)
+	s, client := open(t, c, query.Config{}), c.Client()
+	send := func(values ...string) {
+		for _, value := range values {
+			harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: []byte(value)}).FirstErr())
+		}
+	}
+	send(`{"buyer":{"email":"ana","phone":"17"},"account":1.5,"user_id":17,"shop":"a","cards":[0.5]}`)
+	s.await("orders", 1)
+	send([]string{
+		1: `{"buyer":{"email":"bo","phone":"017"},"account":9007199254740992,"user_id":9007199254740992,"shop":"a","cards":[9007199254740992]}`,
+		2: `{"buyer":"ana","account":2,"user_id":2,"shop":"b"}`,
+		3: `{"buyer":[{"email":"ana"}],"account":3,"user_id":3,"shop":"c"}`,
+		4: `{"buyer":{"email":"ana","phone":"4"},"account":"n/a","user_id":4,"shop":"c"}`,
+		5: `ana, as text`,
+		6: `{"buyer":{"email":"cy","phone":"6","123456":1},"account":9007199254740993,"user_id":9007199254740993,"shop":"c"}`,
+	}[1:]...)
+	harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Key: []byte("tombstone")}).FirstErr())
+	s.await("orders", 8)
+
+	for condition, want := range map[string]string{
+		"buyer.email = 'ana' -- or not":                        "0 4 ? 2 3 5",
+		"buyer['email'] = 'cy' OR buyer.phone = '4'":           "4 6 ? 2 3 5",
+		"buyer.email = 'ana' OR shop = 'b'":                    "0 2 4 ? 3 5",
+		"buyer.email IS NULL AND shop = 'b'":                   " ? 2 3 5",
+		"CASE WHEN false OR shop = 'b' THEN true END":          "2 ? 5",
+		"_kafka_offset = 2":                                    "2 ? ",
+		"contains(_kafka_original::VARCHAR, 'ana')":            "0 2 3 4 5 ? ",
+		"contains(decode(_kafka_value), 'as text')":            "5 ? 0 1",
+		"account = 1.5":                                        "0 ? 4 5 6",
+		"account IN (SELECT unnest([9007199254740993]))":       " ? 1 4 5 6",
+		"list_has_any(cards, [9007199254740993]) AND shop='a'": " ? 1 2 3 4 5",
+		"user_id = 9007199254740993":                           "6 ? 5",
+		"user_id = 9007199254740993e0":                         " ? 1 5 6",
+		"buyer.phone = 17":                                     "0 ? 1 2 3 5",
+		"account = 9007199254740993":                           "would be rounded to DOUBLE",
+		"shop = 'ø' OR account = '9007199254740993'":           "would be rounded to DOUBLE",
+		"user_id = '17.4'":                                     "would be rounded to BIGINT",
+		"true) UNION SELECT 1 WHERE (true":                     "a bracket too many",
+		"nothing = 1":                                          `"nothing" not found`,
+	} {
+		selected, err := s.Select(t.Context(), "orders", condition)
+		if got := spellOffsets(selected.Sure) + " ? " + spellOffsets(selected.Unsure); got != want && !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s gives %q, %v; want %q", condition, got, err, want)
+		}
+	}
+
+	// Whether or not the column takes it, a value in another letter case is not passed over.
+	send(`{"Buyer":{"Email":"ana"}}`)
+	selected, err := s.Select(t.Context(), "orders", "buyer.email = 'ana'")
+	if !selected.Sure.Has(0, 8) && !selected.Unsure.Has(0, 8) {
+		t.Errorf("the other case is in neither of %+v (%v)", selected, err)
+	}
+}
+
+func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	harness.NeedSQL(t)
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, StoreProfile: "none"})
+	c.CreateTopic("people", 1)
+	registry, err := sr.NewClient(sr.URLs(c.Info().Registry))
+	harness.Must(t, err)
+	frameOf := func(subject, text string) string {
+		registered, err := registry.CreateSchema(t.Context(), subject, sr.Schema{Schema: text})
+		harness.Must(t, err)
+		return string(binary.BigEndian.AppendUint32([]byte{0}, uint32(registered.ID)))
+	}
+	first, second := frameOf("people-key", `"string"`), frameOf("people-key", `["null","string"]`)
+	number, foreign := frameOf("people-key", `"long"`), frameOf("other-key", `["string","null"]`)
+	client := c.Client()
+	for _, r := range []kgo.Record{
+		0:  {Key: []byte("ana")},
+		1:  {Key: []byte(first + "\x06ana")},
+		2:  {Key: []byte(second + "\x02\x06ana")},
+		3:  {Key: []byte(`{"schema":{"type":"string"},"payload":"ana"}`)},
+		4:  {Key: []byte("\x06ana"), Headers: []kgo.RecordHeader{{Key: shred.KeySchemaHeader, Value: []byte(first)}}},
+		5:  {Key: []byte(first + "\x0canabel")},
+		6:  {Key: []byte("bo")},
+		7:  {Key: []byte(foreign + "\x00\x04bo")},
+		8:  {Key: []byte(`"bo"`)},
+		9:  {Key: []byte{}},
+		10: {Key: []byte{}},
+		11: {Key: []byte("2"), Headers: []kgo.RecordHeader{{Key: shred.KeySchemaHeader, Value: []byte(number)}}},
+		12: {Key: []byte("cy"), Value: []byte(`{"buyer":{"email":"cy"}}`)},
+	} {
+		r.Topic = "people"
+		harness.Must(t, client.ProduceSync(t.Context(), &r).FirstErr())
+	}
+
+	list := filepath.Join(t.TempDir(), "keys")
+	harness.Must(t, os.WriteFile(list, []byte("\xff\xfec\x00y\x00\r\x00\n\x00\r\x00\n\x00a\x00n\x00a\x00 \x00"), 0o600))
+	expect := func(succeeds bool, args []string, wants ...string) string {
+		t.Helper()
+		said, err := c.Command(append([]string{"erase", "people"}, args...)...).CombinedOutput()
+		for _, want := range wants {
+			if (err == nil) != succeeds || !strings.Contains(string(said), want) {
+				t.Errorf("%q must say %q, and succeed: %v. It gives %v:\n%s", args, want, succeeds, err, said)
+			}
+		}
+		return string(said)
+	}
+	dry := func(args ...string) []string { return append(args, "--dry-run") }
+	expect(true, dry("--key", "ana"), "Found 5 events")
+	expect(true, dry("--key", "25"), "Found 1 event")
+	expect(false, dry("--key", "2"), "No event of people matches")
+	expect(true, dry("--key", fmt.Sprintf("%x", first+"\x06ana"), "--key-format", "hex"), "Found 5 events")
+	expect(true, dry("--offset", "0:2", "--whole-keys"), "Found 5 events")
+	expect(true, dry("--offset", "0:9", "--whole-keys"), "Found 1 event", "The empty key is nobody's")
+	expect(false, dry("--key", "bo", "--allow-unmatched"), "Found 1 event", "2 (0:7 0:8)")
+	expect(false, dry("--keys-from", list, "--allow-unmatched"), "Found 1 event", "line 3 of "+list+", and it begins or ends with a space")
+	expect(false, []string{"--keys-from", "-"}, "no question can be answered")
+	expect(false, []string{"--where", "buyer.email = 'nobody'", "--yes"}, "nothing was erased")
+	expect(false, []string{"--key", "nobody", "--yes"}, "nothing was erased", "--allow-unmatched")
+	if said := expect(true, []string{"--list"}, "RECEIPT"); strings.Count(said, "\n") != 1 {
+		t.Errorf("a search that found nothing has a receipt:\n%s", said)
+	}
+
+	expect(true, []string{"--key", "nobody", "--yes", "--allow-unmatched"}, "No event has --key number 1", "Receipt g")
+	said := expect(false, []string{"--key", "ana", "--key", "nobody", "--yes", "--wait"}, "No event has --key number 2", "5 events of people", "INCOMPLETE")
+	_, id, _ := strings.Cut(said, "Receipt ")
+	id, _, _ = strings.Cut(id, "\n")
+	expect(false, []string{"--receipt", id}, "INCOMPLETE", "hidden")
+	var left []int64
+	c.Stream("people", func(r *kgo.Record) { left = append(left, r.Offset) })
+	if got := fmt.Sprint(left); got != "[5 6 7 8 9 10 11 12]" {
+		t.Errorf("the stream has the offsets %s", got)
+	}
+}
