@@ -29,7 +29,7 @@ type repairCmd struct {
 	AcceptLoss bool `env:"-" help:"Give up what cannot be derived: lost offsets become a hole, and producers whose sequence numbers are lost go on."`
 	// Gets back the live rows of a compacted file that was lost together with its hole map; there is no measured gain. Off because
 	// a deleted key may come back for good. Turn it on if that is the lesser harm. See journal/recovery-refuses-to-guess.md.
-	AcceptRevivedKeys bool        `env:"-" help:"If a compacted file is lost with its hole map, take its rows from older objects, though deleted keys may come back."`
+	AcceptRevivedKeys bool        `env:"-" help:"If a compacted file is lost with its hole map, or an erasure's order is lost, take rows from older objects, though deleted keys may come back."`
 	Depth             check.Depth `default:"files" enum:"names,files" help:"How much to read. names: all but the table files. files: those too."`
 	Topic             []string    `narrows:"" placeholder:"NAME" help:"Look only at these topics, and their lanes."`
 	Object            []string    `narrows:"" placeholder:"NAME" help:"Of the table files, read only these."`

@@ -27,14 +27,25 @@ func (c *clerk) backUp() *cataloglog.LogObject {
 
 // restoreFrom loses the catalog and all newer log objects. Only brokers run afterwards, so nothing is erased a second time.
 func (c *clerk) restoreFrom(old *cataloglog.LogObject) {
-	ctx := c.t.Context()
 	c.end()
 	for _, logObject := range c.store.Objects(cataloglog.Folder) {
-		must(0, c.store.Delete(ctx, logObject.Name))
+		must(0, c.store.Delete(c.t.Context(), logObject.Name))
 	}
+	must(c.tryToRestore(old))
+	c.acceptRestore()
+}
+
+// tryToRestore loses the catalog of a cluster that has stopped.
+func (c *clerk) tryToRestore(backups ...*cataloglog.LogObject) (string, error) {
 	c.catalog = catalog.NewMemory()
 	c.link = c.catalog
-	must(restore.Run(ctx, restore.Config{Catalog: c.catalog, Store: c.store, Bucket: bucket, Backups: []*cataloglog.LogObject{old}, Logger: slog.New(slog.DiscardHandler)}))
+	return restore.Run(c.t.Context(), restore.Config{
+		Catalog: c.catalog, Store: c.store, Bucket: bucket, Backups: backups, UnknownTopics: restore.Revive, Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+func (c *clerk) acceptRestore() {
+	ctx := c.t.Context()
 	must(0, restore.Accept(ctx, c.catalog, c.store, must(cluster.VisitAnyLevel(ctx, c.catalog, c.store)).Identity().Restore))
 	c.restartAll(c.brokers())
 	time.Sleep(rejoinTime)

@@ -58,12 +58,13 @@ func TestAnErasuresConditionTakesExactMatchesAndCountsWhatItCannotJudge(t *testi
 		"buyer.email = 'ana' OR shop = 'b'":                    "0 2 4 ? 3 5",
 		"buyer.email IS NULL AND shop = 'b'":                   " ? 2 3 5",
 		"CASE WHEN false OR shop = 'b' THEN true END":          "2 ? 5",
+		"orders.shop = 'b' OR orders::VARCHAR LIKE '%cy%'":     "2 ? 3 4 5 6",
 		"_kafka_offset = 2":                                    "2 ? ",
 		"contains(_kafka_original::VARCHAR, 'ana')":            "0 2 3 4 5 ? ",
 		"contains(decode(_kafka_value), 'as text')":            "5 ? 0 1",
 		"account = 1.5":                                        "0 ? 4 5 6",
 		"account IN (SELECT unnest([9007199254740993]))":       " ? 1 4 5 6",
-		"list_has_any(cards, [9007199254740993]) AND shop='a'": " ? 1 2 3 4 5",
+		"list_has_any(cards, [9007199254740993]) AND shop='a'": " ? 1 2 3 4 5 6",
 		"user_id = 9007199254740993":                           "6 ? 5",
 		"user_id = 9007199254740993e0":                         " ? 1 5 6",
 		"buyer.phone = 17":                                     "0 ? 1 2 3 5",
@@ -100,6 +101,7 @@ func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
 		harness.Must(t, err)
 		return string(binary.BigEndian.AppendUint32([]byte{0}, uint32(registered.ID)))
 	}
+	harness.Must(t, registry.SetCompatibility(t.Context(), sr.SetCompatibility{Level: sr.CompatNone})[0].Err)
 	first, second := frameOf("people-key", `"string"`), frameOf("people-key", `["null","string"]`)
 	number, foreign := frameOf("people-key", `"long"`), frameOf("other-key", `["string","null"]`)
 	client := c.Client()

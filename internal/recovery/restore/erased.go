@@ -5,27 +5,62 @@ package restore
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
+// readOrders fails if one is damaged, since its events would be served before anybody has read the account.
 func (b *builder) readOrders(ctx context.Context) error {
 	b.orders = map[topic.ID][]erasure.Order{}
-	return erasure.EachOrder(ctx, b.store, erasure.OpenFolder, nil, func(o erasure.Order) error {
+	found := map[string]bool{}
+	err := erasure.EachOrder(ctx, b.store, erasure.OpenFolder, nil, func(o erasure.Order) error {
 		b.orders[o.TopicID] = append(b.orders[o.TopicID], o)
+		found[o.ID] = true
+		for _, r := range erasure.Banned([]erasure.Order{o}) {
+			b.banSalvage(o.TopicID, r.Partition, o.Generation())
+		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+
+	b.hidden = map[string]bool{}
+	for _, item := range b.Root.In(erasure.Keys) {
+		r, err := erasure.DecodeRecord(item)
+		if err != nil {
+			continue // its order is obeyed, and compactors begin it anew
+		}
+		b.hidden[r.ID] = r.Stage.IsHidden() && r.Epoch == b.Root.Cluster.Epoch
+		if found[r.ID] {
+			continue
+		}
+		if err := r.RequireOrder(ctx, b.store); errors.Is(err, erasure.ErrLostOrder) {
+			b.report(fmt.Errorf("%w; ERASE THEM AGAIN after accepting", err))
+			b.banSalvage(r.TopicID, anyPartition, r.Generation())
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unconfirmedOrders returns those of a table that the log objects do not call hidden. The lost catalog may have, and no
+// other object need show that log objects are missing.
+func (b *builder) unconfirmedOrders(t *table) []erasure.Order {
+	return slices.DeleteFunc(slices.Clone(b.orders[t.ID]), func(o erasure.Order) bool { return b.hidden[o.ID] })
 }
 
 // mayReviveErased reports whether t's root and entries may lead to events that have been erased since.
 // Advancing the table leaves those out.
 func (b *builder) mayReviveErased(t *table) bool {
-	return b.mayLackLogObjects() && len(b.orders[t.ID]) > 0
+	return b.mayLackLogObjects() && len(b.orders[t.ID]) > 0 || len(b.unconfirmedOrders(t)) > 0
 }
 
 // orderedEnds raises where t's files end to where its orders do. No file may be left with
@@ -43,17 +78,32 @@ func (b *builder) orderedEnds(t *table, ends index.Offsets) index.Offsets {
 	return ends
 }
 
-// mayHoldErased reports whether a stray block's slot is of a partition from which events were erased after its upload.
-// Its events have no offsets, so the erased ones, and producers' retries of them, cannot be told from the others.
-func (b *builder) mayHoldErased(segment string, id lane.ID, slot lane.Slot) bool {
-	uploaded, _ := cluster.GenerationOf(segment)
-	for _, tenant := range b.topics.Tenants(id) {
-		if tenant.Slots().Has(slot) {
-			partition := tenant.FirstPartition + int32(slot-tenant.FirstSlot)
-			return slices.ContainsFunc(b.orders[tenant.Topic.ID], func(o erasure.Order) bool {
-				return uploaded <= o.Generation() && o.Offsets.HasPartition(partition)
-			})
+// spareOpenTransactions keeps an order from advancing a table past one, which would give its events up.
+// No erasure is hidden before the table has passed its offsets, so compactors can carry out the rest.
+func (b *builder) spareOpenTransactions(context.Context) error {
+	if b.ledger.isBehind || len(b.orders) == 0 {
+		return nil
+	}
+	for s := range b.unfoldedSpans() {
+		if t := s.table; s.First < t.filed.At(s.partition) && b.ledger.Fate(s.Ticket) == lane.Undecided {
+			t.filed[s.partition] = s.First
 		}
 	}
-	return false
+	return nil
+}
+
+func (b *builder) sayErasures(p *page) {
+	for _, stored := range b.topics.All() {
+		t := b.tables[stored.ID]
+		for _, o := range b.unconfirmedOrders(t) {
+			if !t.advanced {
+				p.say("\nErasure %s of %s could NOT be carried out, so ITS EVENTS ARE SERVED until compactors have done it.", o.ID, t.Name)
+				continue
+			}
+			p.say(`
+Erasure %s of %s was not hidden at the time above, so the restore has taken its events out,
+up to any open transaction. If its receipt had said hidden, the newest log objects are missing:
+repeat any other change since then.`, o.ID, t.Name)
+		}
+	}
 }

@@ -3,8 +3,6 @@ package erasure
 import (
 	"context"
 	"fmt"
-	"path"
-	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/damage"
@@ -13,10 +11,10 @@ import (
 )
 
 const (
-	// OpenFolder has the objects of the erasures that are not over.
-	OpenFolder     = "erasures/open/"
-	receiptsFolder = "erasures/receipts/"
-	orderSuffix    = ".order"
+	// Folder has all objects of erasures, and OpenFolder those of the ones that are not over.
+	Folder         = "erasures/"
+	OpenFolder     = Folder + "open/"
+	receiptsFolder = Folder + "receipts/"
 
 	// maxReads of an object must all find damage before it counts as that.
 	maxReads = 3
@@ -66,54 +64,6 @@ func read[T any](ctx context.Context, store objstore.Store, format envelope.Form
 			return value, err
 		}
 	}
-}
-
-// Put stores o. From then on it may be carried out.
-func (o Order) Put(ctx context.Context, store objstore.Store) error {
-	return store.Put(ctx, o.stem()+orderSuffix, orderFormat.Marshal(o))
-}
-
-// ReadOrder returns the erasure's.
-func (r Request) ReadOrder(ctx context.Context, store objstore.Store) (Order, error) {
-	o, err := read[Order](ctx, store, orderFormat, r.stem()+orderSuffix)
-	if err == nil && o.Request != r {
-		return Order{}, fmt.Errorf("%s: %w: it is another erasure's", r.stem()+orderSuffix, envelope.ErrCorrupt)
-	}
-	return o, err
-}
-
-// EachOrder calls visit with the sound Orders in OpenFolder or a FolderOf, but for those whose IDs skip reports. It may be nil.
-func EachOrder(ctx context.Context, store objstore.Store, folder string, skip func(id string) bool, visit func(Order) error) error {
-	for object, err := range store.List(ctx, folder) {
-		if err != nil {
-			return err
-		}
-		stem, isOrder := strings.CutSuffix(object.Name, orderSuffix)
-		if !isOrder || skip != nil && skip(path.Base(stem)) {
-			continue
-		}
-		o, err := read[Order](ctx, store, orderFormat, object.Name)
-		// It has just ended, or else its Record will tell of the damage.
-		if damage.Is(err) || err == nil && o.stem() != stem {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		if err := visit(o); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// ReadOrders returns those of a topic whose events some object may still have.
-func ReadOrders(ctx context.Context, store objstore.Store, id topic.ID) (orders []Order, _ error) {
-	err := EachOrder(ctx, store, FolderOf(id), nil, func(o Order) error {
-		orders = append(orders, o)
-		return nil
-	})
-	return orders, err
 }
 
 // PutCopies stores a list of objects under a new name, and returns the list's own.

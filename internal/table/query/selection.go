@@ -86,68 +86,8 @@ func (e *Engine) newSelector(ctx context.Context, name, condition string) (_ *se
 	if s.casts, err = e.castsOf(ctx, statement); err != nil {
 		return nil, err
 	}
-	s.findFields(s.table.columns, nil)
 	s.findTerms(alternatives)
 	return s, nil
-}
-
-func (s *selector) findFields(columns []column.Column, parent []string) {
-	for i := range columns {
-		c := &columns[i]
-		path := append(slices.Clip(parent), c.Name)
-		switch {
-		case c.ID < column.FirstTypedID || c.Name == shred.KeyColumn:
-		case s.table.readsAllOf(c.ID):
-			s.fields = append(s.fields, field{c, path})
-		case c.Kind == column.Struct:
-			s.findFields(c.Children, path)
-		}
-	}
-}
-
-// findTerms gives an alternative each field whose column it names, or all if it may read them without their names.
-func (s *selector) findTerms(alternatives []string) {
-	names := func(text, name string) bool { return strings.Contains(strings.ToLower(text), strings.ToLower(name)) }
-	for _, text := range alternatives {
-		readsAny := hasWord(text, "*") || hasWord(text, "#") || hasWord(text, "columns") || names(text, s.table.name)
-		var fields []int
-		for i, f := range s.fields {
-			if readsAny || names(text, strings.ReplaceAll(f.path[0], `"`, `""`)) {
-				fields = append(fields, i)
-			}
-		}
-		at := slices.IndexFunc(s.terms, func(t term) bool { return slices.Equal(t.fields, fields) })
-		if at < 0 {
-			at = len(s.terms)
-			s.terms = append(s.terms, term{fields: fields})
-		}
-		s.terms[at].texts = append(s.terms[at].texts, "(\n"+text+"\n)")
-	}
-}
-
-// alternativesOf splits a condition at each OR that is not within anything.
-func alternativesOf(condition string) (alternatives []string, _ error) {
-	depth, start := 0, 0
-	for at, before := 0, ""; at < len(condition); {
-		piece, ended := nextPiece(condition[at:])
-		word := strings.ToLower(piece)
-		switch {
-		case before == ".": // a member may have a keyword's name
-		case slices.Contains([]string{"(", "[", "{", "case"}, word):
-			depth++
-		case slices.Contains([]string{")", "]", "}", "end"}, word):
-			depth--
-		case word == "or" && depth == 0:
-			alternatives = append(alternatives, condition[start:at])
-			start = at + len(piece)
-		}
-		if depth < 0 || !ended || piece == ";" {
-			return nil, errors.New("the condition has a semicolon, an open quote, or a bracket too many")
-		}
-		before = piece
-		at += len(piece)
-	}
-	return append(alternatives, condition[start:]), nil
 }
 
 // The columns of the statement. Then come one for each term, and two for each field.

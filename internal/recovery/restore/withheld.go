@@ -1,0 +1,121 @@
+package restore
+
+// A stray block's events have no offsets. So those that were erased or deleted, and producers' retries of them, cannot
+// be told from the others, and no block that may have one is salvaged.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// anyPartition stands for all of a topic's.
+const anyPartition = -1
+
+type topicPartition struct {
+	topic     topic.ID
+	partition int32
+}
+
+// bans have the newest generation whose blocks may have such events.
+type bans struct {
+	placed map[topicPartition]cluster.Generation
+	// unplaced is for all partitions whose slots the log objects do not tell. It counts only with anyUnplaced.
+	unplaced    cluster.Generation
+	anyUnplaced bool
+
+	starts map[topicPartition]start // the highest that any object has
+}
+
+// A start is a partition's log start offset, which no block reaches below that was uploaded after a generation.
+type start struct {
+	offset record.Offset
+	since  cluster.Generation
+}
+
+func newBans() bans {
+	return bans{placed: map[topicPartition]cluster.Generation{}, starts: map[topicPartition]start{}}
+}
+
+// banSalvage withholds a partition's blocks up to a generation.
+func (b *builder) banSalvage(id topic.ID, partition int32, through cluster.Generation) {
+	// The block's writer may have known a later one.
+	through += namingLag
+	at := topicPartition{id, partition}
+	b.bans.placed[at] = max(b.bans.placed[at], through)
+	if t := b.logged.ByID(id); t == nil || !t.Has(partition) {
+		b.bans.unplaced = max(b.bans.unplaced, through)
+		b.bans.anyUnplaced = true
+	}
+}
+
+// mayHoldErased reports whether events may have been erased or deleted from a block's slot after its upload.
+func (b *builder) mayHoldErased(segment string, id lane.ID, slot lane.Slot) bool {
+	uploaded, _ := cluster.GenerationOf(segment)
+	// A revived partition's slot need not be the one that it had.
+	for _, tenant := range b.logged.Tenants(id) {
+		if tenant.Slots().Has(slot) {
+			return slices.ContainsFunc([]int32{tenant.FirstPartition + int32(slot-tenant.FirstSlot), anyPartition}, func(partition int32) bool {
+				through, isBanned := b.bans.placed[topicPartition{tenant.Topic.ID, partition}]
+				return isBanned && uploaded <= through
+			})
+		}
+	}
+	return b.bans.anyUnplaced && uploaded <= b.bans.unplaced
+}
+
+// noteStarts takes those of an object. The caller holds b.mu.
+func (b *builder) noteStarts(id topic.ID, object string, starts index.Offsets) {
+	written, _ := cluster.GenerationOf(object)
+	for partition, offset := range starts {
+		at := topicPartition{id, int32(partition)}
+		if known := b.bans.starts[at]; offset > known.offset || offset == known.offset && written < known.since {
+			b.bans.starts[at] = start{offset, written}
+		}
+	}
+}
+
+// banDeleted comes after noteStarts. A block that is newer than a file lies beyond it, which clears those of a partition
+// whose start only follows its retention.
+func (b *builder) banDeleted(ctx context.Context) error {
+	noteFile := func(at topicPartition, object string, end record.Offset) {
+		written, ours := cluster.GenerationOf(object)
+		if known, moved := b.bans.starts[at]; moved && ours && end >= known.offset {
+			b.bans.starts[at] = start{known.offset, min(known.since, written)}
+		}
+	}
+	moved := map[topic.ID]bool{}
+	for at := range b.bans.starts {
+		moved[at.topic] = true
+	}
+	for id := range moved {
+		for _, file := range b.strayFiles[id] {
+			for partition, end := range file.ends {
+				noteFile(topicPartition{id, partition}, file.object, end)
+			}
+		}
+		if b.tables[id] == nil {
+			continue
+		}
+		for file, err := range b.index.Files(ctx, b.tables[id].root) {
+			if damage.Is(err) {
+				break // it is reported already
+			} else if err != nil {
+				return err
+			}
+			for _, run := range file.Runs {
+				noteFile(topicPartition{id, run.Partition}, file.Object, run.End)
+			}
+		}
+	}
+	for at, s := range b.bans.starts {
+		b.banSalvage(at.topic, at.partition, s.since)
+	}
+	return nil
+}
