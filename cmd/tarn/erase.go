@@ -33,7 +33,7 @@ type eraseCmd struct {
 	Where       string   `env:"-" narrows:"" placeholder:"SQL" help:"Erase the rows of live.<topic> that meet this condition, on any columns."`
 	WholeKeys   bool     `env:"-" help:"With --where or offsets: also erase all other events that have the keys of those."`
 	// Lets a scheduled job pass when most people have no event in a topic; there is no measured gain. Off because a misspelt key
-	// looks just the same. Turn it on for such a job. See journal/erasure.md.
+	// looks just the same. Turn it on for such a job. See journal/erasure-is-exact.md.
 	AllowUnmatched bool `env:"-" help:"Succeed although some keys or offsets, or the condition, match no event."`
 
 	DryRun   bool `help:"Only show what would be erased."`
