@@ -83,6 +83,18 @@ func awkwardEvents() (events [][]byte) {
 	return events
 }
 
+// nameContested requires the names that those events have in two spellings to be withheld, and gives them to their columns.
+func nameContested(t *testing.T, row map[string]any) {
+	t.Helper()
+	for name, shownAs := range map[string]string{"ID": "ID_long", "é": "é_double"} {
+		if _, isShown := row[name]; isShown {
+			t.Fatalf("a column has the name %s, which a query for another field would find", name)
+		}
+		row[name] = row[shownAs]
+		delete(row, shownAs)
+	}
+}
+
 // A jsonSet is JSON that others wrote, in a topic of its own. An event's key is its index.
 type jsonSet struct {
 	name   string
@@ -380,7 +392,11 @@ func (set *jsonSet) compareRows(t *testing.T, e *engine, namespace string) (comp
 		want, rest := values{}.add("", event), values{}.add("", beside)
 		unfit := row["_kafka_error"] != nil
 		maps.DeleteFunc(row, func(name string, _ any) bool { return strings.HasPrefix(name, column.OwnPrefix) })
-		cells, columns := values{}.add("", row), values{}.add("", asInEvent(t, row, event))
+		cells := values{}.add("", row)
+		if set.name == awkwardSet {
+			nameContested(t, row)
+		}
+		columns := values{}.add("", asInEvent(t, row, event))
 
 		typed := 0
 		for path, v := range want {
