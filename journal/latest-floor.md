@@ -1,6 +1,6 @@
 # A floor under the rebuilds of `latest`
 
-**Status:** stands.
+**Status:** stands. Rows [no longer wait for an open transaction](bugs/latest-revives-a-key-behind-an-open-transaction.md) to leave.
 
 ## The problem
 

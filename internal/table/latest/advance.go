@@ -5,18 +5,12 @@ package latest
 import (
 	"bytes"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/base/wake"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
-	"github.com/tarnhq/tarn/internal/state/topic"
 )
-
-// lanesAtOnce bounds one read of the catalog.
-const lanesAtOnce = 64
 
 // An advance makes the floor of a later root. That may read much of the table, so refreshes go on meanwhile.
 type advance struct {
@@ -49,9 +43,11 @@ func (v *view) tendFloor(ctx context.Context) error {
 		settled = slices.Clone(v.floor.Settled)
 	}
 	// The first clearance is unasked, so that the root names a floor as soon as there is one.
-	if v.wantsClearance.Swap(false) || v.clearance.Load().Files == nil {
-		files, err := v.clearable(ctx, t)
-		if err != nil {
+	aheadMs := v.aheadMs()
+	if wanted := v.takeWanted(); wanted != nil || v.clearance.Load().Files == nil {
+		var files []*index.Node
+		var err error
+		if files, aheadMs, err = v.clearable(ctx, t, wanted); err != nil {
 			return err
 		}
 		cleared = map[string]bool{}
@@ -64,9 +60,9 @@ func (v *view) tendFloor(ctx context.Context) error {
 	}
 
 	isSound := v.floor != nil && v.floor.name == v.stored.Floor && v.floor.Lapsed == "" && slices.Equal(v.floor.Truncations, v.truncations())
-	moved := v.stored.Moved || v.floor != nil && v.floor.Moved
-	if moved && (!isSound || !bytes.Equal(v.floor.Root, encodeRoot(v.table.Root))) {
-		v.beginAdvance(ctx, cleared)
+	moved := v.stored.Moved || v.floor != nil && v.floor.Moved || aheadMs > 0
+	if moved && (!isSound || aheadMs != v.aheadMs() || !bytes.Equal(v.floor.Root, encodeRoot(v.table.Root))) {
+		v.beginAdvance(ctx, cleared, aheadMs)
 		return nil
 	}
 	if !moved && (!isSound || hasRisen(v.floor.Settled, settled)) {
@@ -78,14 +74,14 @@ func (v *view) tendFloor(ctx context.Context) error {
 	return nil
 }
 
-// settleFloor is for a rebuild, which must know all that is buried before it reads on.
+// settleFloor is for a rebuild, or for late rows. Both must know all that is buried before they read on.
 func (v *view) settleFloor(ctx context.Context, next *index.Latest) error {
 	if v.floor == nil || !v.floor.Moved {
 		return nil
 	}
 	if !bytes.Equal(v.floor.Root, encodeRoot(v.table.Root)) {
 		v.stopAdvance()
-		v.beginAdvance(ctx, nil)
+		v.beginAdvance(ctx, nil, v.aheadMs())
 		if err := v.endAdvance(ctx); err != nil {
 			return err
 		}
@@ -96,6 +92,15 @@ func (v *view) settleFloor(ctx context.Context, next *index.Latest) error {
 	return nil
 }
 
+// takeWanted returns the files from which rows are to leave, or nil.
+func (v *view) takeWanted() map[string]bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	wanted := v.wanted
+	v.wanted = nil
+	return wanted
+}
+
 func (v *view) floorName() string {
 	if v.floor == nil {
 		return ""
@@ -103,7 +108,7 @@ func (v *view) floorName() string {
 	return v.floor.name
 }
 
-func (v *view) beginAdvance(ctx context.Context, cleared map[string]bool) {
+func (v *view) beginAdvance(ctx context.Context, cleared map[string]bool, aheadMs int64) {
 	a := &advance{done: make(chan struct{}), cleared: cleared}
 	ctx, a.cancel = context.WithCancel(ctx)
 	by, from, root := v.rules, v.floor, v.table.Root
@@ -111,6 +116,7 @@ func (v *view) beginAdvance(ctx context.Context, cleared map[string]bool) {
 		defer wake.Notify(v.nudges)
 		defer close(a.done)
 		a.floor, a.err = v.floorAt(ctx, by, from, root)
+		a.floor.AheadMs = aheadMs
 	}()
 	v.advance = a
 }
@@ -144,29 +150,6 @@ func (v *view) grant(files map[string]bool) {
 		files = v.clearance.Load().Files
 	}
 	v.clearance.Store(&index.Clearance{Floor: v.floor.name, Files: files, Settled: v.floor.Settled})
-}
-
-// clearable returns the table's files, but for those that are later than an event which it lacks.
-// A band can trail the others, and a row of it that came after its key's tombstone had left would never be buried.
-func (v *view) clearable(ctx context.Context, t *topic.Topic) ([]*index.Node, error) {
-	log, lackedMs := lane.Log{Catalog: v.Catalog, Store: v.Store}, int64(math.MaxInt64)
-	for shares := range slices.Chunk(t.Shares(), lanesAtOnce) {
-		var queries []lane.Query
-		for _, share := range shares {
-			queries = append(queries, lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), v.table.Root.Folded(share.Lane))})
-		}
-		backlogs, err := log.Backlogs(ctx, v.revision, queries...)
-		if err != nil {
-			return nil, err
-		}
-		for _, b := range backlogs {
-			if b.Offsets() > 0 {
-				lackedMs = min(lackedMs, b.First.TimeMs)
-			}
-		}
-	}
-	files, err := v.filesOf(ctx, v.table.Root)
-	return slices.DeleteFunc(files, func(n *index.Node) bool { return n.MaxCommit >= lackedMs }), err
 }
 
 // encodeRoot leaves out what changes while the files do not.

@@ -85,11 +85,13 @@ type burial struct {
 	extents map[int32]*extent
 
 	departed   map[keyHash]spot // each key's latest event that has left
+	isAhead    bool             // the later root may lack rows that are to be buried
 	departedMs int64            // the latest of those
 	buried     []erasure.Range
 }
 
 func (b *burial) run(ctx context.Context, from *floor, root *index.Root) (err error) {
+	b.isAhead = from.AheadMs > 0
 	if b.files, err = b.view.filesOf(ctx, root); err != nil {
 		return err
 	}
@@ -110,7 +112,7 @@ func (b *burial) run(ctx context.Context, from *floor, root *index.Root) (err er
 
 	// Where the table has no earlier row left, as after most expiries, there is nothing to read.
 	sources := slices.DeleteFunc(replaced, func(n *index.Node) bool {
-		return !slices.ContainsFunc(n.Runs, lostRows) || len(b.filesUpTo(n.MaxCommit)) == 0
+		return !slices.ContainsFunc(n.Runs, lostRows) || len(upTo(b.files, n.MaxCommit)) == 0 && !b.isAhead
 	})
 	kept := map[spot]bool{} // the tombstones that compaction has spared
 	written = slices.DeleteFunc(written, func(n *index.Node) bool { return !compacted.TouchesAny(n.Runs) })
@@ -189,9 +191,9 @@ func (b *burial) hasExpired(partition int32, offset record.Offset) bool {
 	return e != nil && offset < e.first
 }
 
-// filesUpTo returns those that may have a row which was committed by some time.
-func (b *burial) filesUpTo(ms int64) []*index.Node {
-	return slices.DeleteFunc(slices.Clone(b.files), func(n *index.Node) bool { return n.MinCommit > ms || !n.HasObject() })
+// upTo returns the files that may have a row which was committed by some time.
+func upTo(files []*index.Node, ms int64) []*index.Node {
+	return slices.DeleteFunc(slices.Clone(files), func(n *index.Node) bool { return n.MinCommit > ms || !n.HasObject() })
 }
 
 func (b *burial) depart(s sighting) {
@@ -207,7 +209,7 @@ func (b *burial) buryEarlier(ctx context.Context) error {
 		return nil
 	}
 	var found []erasure.Range
-	err := b.scan(ctx, b.filesUpTo(b.departedMs), func(s sighting) {
+	bury := func(s sighting) {
 		if later, departed := b.departed[s.key]; !departed || s.tombstone || !later.isAfter(s.spot) {
 			return
 		}
@@ -216,7 +218,11 @@ func (b *burial) buryEarlier(ctx context.Context) error {
 			return
 		}
 		found = append(found, erasure.Range{Partition: s.partition(), First: s.offset, End: s.offset + 1})
-	})
+	}
+	err := b.scan(ctx, upTo(b.files, b.departedMs), bury)
+	if err == nil && b.isAhead {
+		err = b.scanLate(ctx, b.departedMs, bury)
+	}
 	b.buried = erasure.NewSet(append(b.buried, found...)...)
 	clear(b.departed)
 	b.departedMs = 0

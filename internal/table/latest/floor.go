@@ -48,6 +48,8 @@ type floor struct {
 	Settled index.Offsets `json:"settled,omitempty"`
 	// Left counts, for each partition, the offsets that had expired or been compacted away.
 	Left index.Offsets `json:"left,omitempty"`
+	// AheadMs is the commit time up to which rows may leave, though Root lacks earlier events: see ahead.go.
+	AheadMs int64 `json:"ahead_ms,omitempty"`
 	// Truncations are the topic's. They end rows in all partitions, though they leave with one.
 	Truncations []index.Truncation `json:"truncations,omitempty"`
 	// Lapsed is set once rows may leave without a clearance, and says why they did.

@@ -259,6 +259,71 @@ func TestATombstoneDoesNotLeaveBeforeTheTableHasTheEarlierRowsOfALateBand(t *tes
 	})
 }
 
+// The late band stands for a partition whose events wait behind an open transaction.
+func TestAnEventLeavesInTimeAndTakesWithItTheRowsThatAreNotFoldedYet(t *testing.T) {
+	for name, c := range map[string]struct {
+		later  []byte
+		remove func(*world)
+	}{
+		"a tombstone expires":           {nil, func(w *world) { w.deleteFarRecords(3) }},
+		"a tombstone is compacted away": {nil, (*world).removeTombstones},
+		"a later row expires":           {[]byte(`{"f0":2}`), func(w *world) { w.deleteFarRecords(3) }},
+	} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", isRestarted), func(t *testing.T) {
+				play(t, 1, far+1, func(w *world) {
+					stop := w.start(w.Catalog, w.Store, 1<<20)
+					w.put(0, "gone", 1)
+					w.put(0, "stays", 1)
+					w.writeTo(far, "gone", c.later)
+					w.proposeOnly(index.BandOf(w.x.Shares()[len(w.x.Shares())-1].Lane))
+					time.Sleep(maxFoldWait)
+					c.remove(w)
+					if isRestarted {
+						time.Sleep(time.Minute)
+						stop()
+						w.loseKey()
+						w.start(w.Catalog, w.Store, 1<<20)
+					}
+					hasLeft := func() bool {
+						return !slices.ContainsFunc(w.events(), func(e tablefile.Event) bool { return e.Key != nil })
+					}
+					for deadline := time.Now().Add(time.Minute); !hasLeft(); time.Sleep(50 * time.Millisecond) {
+						if time.Now().After(deadline) {
+							w.t.Fatal("it waits for the fold")
+						}
+					}
+
+					w.produce(0)
+					w.expect("the late rows", "stays=1")
+					w.loseKey()
+					w.expect("a rebuild", "stays=1")
+				})
+			})
+		}
+	}
+}
+
+// Burial runs beside the refreshes, and so can be overtaken by the very rows that it is to bury.
+func TestALateRowIsNotShownWhileItsBurialIsUnderWay(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		stop := w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, "deleted", 1)
+		w.put(0, "stays", 1)
+		w.writeTo(far, "deleted", nil)
+		w.proposeOnly(index.BandOf(w.x.Shares()[len(w.x.Shares())-1].Lane))
+		time.Sleep(maxFoldWait)
+		w.deleteFarRecords(3)
+		for w.hasTombstone() {
+			time.Sleep(50 * time.Millisecond)
+		}
+		stop()
+		w.produce(0)
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.expect("the late rows", "stays=1")
+	})
+}
+
 // Compaction dates a file by the hour of the rows that are left in it.
 func TestATombstoneFromALaterHourThanItsFilesOtherRowsTakesItsKeyWithIt(t *testing.T) {
 	tier.Slow(t)

@@ -29,7 +29,7 @@ var (
 // isLasting reports whether err is one that only an operator can end.
 func isLasting(err error) bool { return errors.Is(err, errTooLarge) || errors.Is(err, errCannotTell) }
 
-// A view is a Keeper's work on one topic. Only the goroutine that runs it touches more than nudges, stop and what is atomic.
+// A view is a Keeper's work on one topic. Only the goroutine that runs it touches more than nudges, stop, wanted and what is atomic.
 type view struct {
 	*Keeper
 	topic    topic.ID
@@ -38,8 +38,8 @@ type view struct {
 	stop     context.CancelFunc
 	caughtUp atomic.Pointer[progress] // nil after a failure
 
-	clearance      atomic.Pointer[index.Clearance]
-	wantsClearance atomic.Bool
+	clearance atomic.Pointer[index.Clearance]
+	wanted    map[string]bool // the files that have asked for one, under Keeper.mu
 
 	table    *index.Table     // as last read
 	revision catalog.Revision // at which it was
@@ -150,7 +150,14 @@ func (v *view) catchUp(ctx context.Context) error {
 	if err := v.followTable(ctx, &next); err != nil {
 		return err
 	}
-	if rebuilds := len(next.Folded) == 0; rebuilds {
+	unread, err := v.files(ctx, func(n *index.Node) bool {
+		return slices.ContainsFunc(n.Runs, func(run index.Run) bool { return run.End > v.keys.end(run.Partition) })
+	})
+	if err != nil {
+		return err
+	}
+	hasLateRows := len(unread) > 0 && unread[0].unreadFromMs <= v.aheadMs()
+	if rebuilds := len(next.Folded) == 0; rebuilds || hasLateRows {
 		if err := v.settleFloor(ctx, &next); err != nil {
 			return err
 		}
@@ -166,12 +173,6 @@ func (v *view) catchUp(ctx context.Context) error {
 	next.Columns = column.LastID(v.table.Layout.Columns())
 	next.Refilled = v.table.Layout.Refilled()
 
-	unread, err := v.files(ctx, func(n *index.Node) bool {
-		return slices.ContainsFunc(n.Runs, func(run index.Run) bool { return run.End > v.keys.end(run.Partition) })
-	})
-	if err != nil {
-		return err
-	}
 	var batch []*piece
 	for more, err := range v.batchesOf(ctx, unread, v.keys.end) {
 		// Each is published, so that a long history is not begun again. Only the last can say that nothing is missing.
