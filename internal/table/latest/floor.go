@@ -86,7 +86,7 @@ func (v *view) findFloor(ctx context.Context) (string, error) {
 		return name, nil
 	}
 	name = v.table.Root.Floor
-	if t := v.Topics.Current().ByID(v.topic); name == "" && (t == nil || t.Partitions == 1) {
+	if t := v.Topics.Current().ByID(v.topic); name == "" && (t == nil || !index.NeedsFloor(t, v.table.Layout)) {
 		return "", nil
 	}
 	folder := index.FloorFolder(v.topic)

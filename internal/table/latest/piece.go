@@ -50,6 +50,7 @@ type piece struct {
 
 	starts  map[int32]record.Offset // offsets before these are no part of the piece
 	current int64                   // how many of its rows are their keys' last
+	passed  []spot                  // its other events that have a key, so that writing it again need not decode any
 
 	unreadFromMs int64 // that of its file
 	outgrown     int   // as in snapshot.State, if it has just been written
@@ -60,6 +61,15 @@ func (v *view) pieceOf(e index.Extract, typing index.Typing) *piece {
 }
 
 func (p *piece) isExtract() bool { return p.extract.Name != "" }
+
+// pass notes an event that is no current row.
+func (p *piece) pass(event spot) { p.passed = append(p.passed, event) }
+
+// isCurrent needs passed to be sorted.
+func (p *piece) isCurrent(e *tablefile.Event) bool {
+	_, isPassed := slices.BinarySearchFunc(p.passed, spotOf(e), spot.compare)
+	return e.Key != nil && !isPassed
+}
 
 func (p *piece) start(partition int32) record.Offset { return p.starts[partition] }
 

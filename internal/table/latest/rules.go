@@ -28,12 +28,19 @@ type rules struct {
 
 // readers are those of one layout. Each may have compiled it, so they are kept.
 type readers struct {
-	version int
-	idle    sync.Pool
+	version    int
+	keySchemas int
+	idle       sync.Pool
 }
 
-func (r *readers) take() (_ *change.Reader, done func()) {
-	reader := r.idle.Get().(*change.Reader)
+// An eventReader is for one goroutine.
+type eventReader struct {
+	*change.Reader
+	*keyReader
+}
+
+func (r *readers) take() (_ *eventReader, done func()) {
+	reader := r.idle.Get().(*eventReader)
 	return reader, func() { r.idle.Put(reader) }
 }
 
@@ -51,9 +58,16 @@ func (v *view) adoptLayout(ctx context.Context) error {
 			return err
 		}
 	}
-	if v.rules.readers == nil || v.rules.readers.version != layout.Version {
-		v.rules.readers = &readers{version: layout.Version, idle: sync.Pool{New: func() any { return change.NewReader(layout, find) }}}
+	before := v.rules.readers
+	if before != nil && before.version == layout.Version {
+		return nil
 	}
+	// Keys that went by their bytes may have a value now.
+	if before != nil && before.keySchemas != len(layout.Keys) {
+		v.forget()
+	}
+	v.rules.readers = &readers{version: layout.Version, keySchemas: len(layout.Keys)}
+	v.rules.readers.idle.New = func() any { return &eventReader{change.NewReader(layout, find), newKeyReader(layout)} }
 	return nil
 }
 
@@ -146,7 +160,7 @@ func (v *view) truncate(ctx context.Context, all []index.Truncation) error {
 // reconsider looks through the table for the events that an earlier edition took for rows, or passed over. It only drops
 // rows: a rebuild could bring back a key whose tombstone has left.
 func (v *view) reconsider(ctx context.Context) error {
-	if !mayHaveEnvelopes(v.table.Layout) || len(v.pieces) == 0 {
+	if !mayGainByDecoding(v.table.Layout) || len(v.pieces) == 0 {
 		return nil
 	}
 	files, err := v.filesOf(ctx, v.table.Root)
@@ -165,9 +179,10 @@ func (v *view) reconsider(ctx context.Context) error {
 	return v.truncate(ctx, withTruncations(v.rules.truncations, found...))
 }
 
-func mayHaveEnvelopes(l tablefile.Layout) bool {
+// mayGainByDecoding reports whether a table may have envelopes, or keys with schemas.
+func mayGainByDecoding(l tablefile.Layout) bool {
 	isOfOne := func(c column.Column) bool {
 		return c.Name == "op" || c.Name == "before" || c.Name == shred.PayloadMember
 	}
-	return len(l.Typed) == 0 || l.Whole || slices.ContainsFunc(l.Typed, isOfOne)
+	return len(l.Typed) == 0 || l.Whole || len(l.Keys) > 0 || slices.ContainsFunc(l.Typed, isOfOne)
 }

@@ -268,3 +268,82 @@ func TestAnErasureIsFollowedThoughReadingTheExtractsOutlastsTheCatalogsHistory(t
 		w.expect("the erasure", "stays=1")
 	})
 }
+
+func (w *world) expectValues(after string, want ...string) {
+	w.t.Helper()
+	var got []string
+	for _, row := range w.shown() {
+		got = append(got, row[strings.LastIndexByte(row, '=')+1:])
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		w.t.Fatalf("after %s, latest has %q, want %q", after, got, want)
+	}
+}
+
+func TestAKeyStaysTheSameWhenItsSchemaChanges(t *testing.T) {
+	inConnect := func(_ *world, kind string) func(int) string {
+		return func(id int) string {
+			return fmt.Sprintf(`{"schema":{"type":"struct","fields":[{"type":%q,"field":"id"}],"name":"t.Key"},"payload":{"id":%d}}`, kind, id)
+		}
+	}
+	inAvro := func(w *world, kind string) func(int) string {
+		text := `{"type":"record","name":"Key","fields":[{"name":"id","type":"` + kind + `"}]}`
+		schemaID := must(w.schemas.Register(w.t.Context(), "x-key", schema.Draft{Type: "AVRO", Text: text})).ID
+		w.growLayout()
+		return func(id int) string { return string([]byte{0, 0, 0, 0, byte(schemaID), byte(2 * id)}) }
+	}
+	for name, keysOf := range map[string]func(*world, string) func(int) string{"Connect": inConnect, "Avro": inAvro} {
+		t.Run(name, func(t *testing.T) {
+			// The values carry no schemas here, so only the registry's tell that one partition needs a floor.
+			play(t, 1, map[string]int32{"Connect": 2, "Avro": 1}[name], func(w *world) {
+				w.set(topic.CleanupPolicy, topic.PolicyCompact)
+				w.start(w.Catalog, w.Store, 1<<20)
+				before := keysOf(w, "int")
+				for id := range 3 {
+					w.put(0, before(id), id)
+				}
+				w.produce(0)
+				after := keysOf(w, "long")
+				w.put(0, after(1), 11)
+				w.writeTo(0, after(2), nil)
+				w.produce(0)
+				w.expectValues("the change", "0", "11")
+
+				// Compaction takes the tombstone, and not the row, whose key has other bytes.
+				w.removeTombstones()
+				if w.hasTombstone() {
+					w.t.Fatal("the tombstone stays")
+				}
+				w.loseKey()
+				w.expectValues("a rebuild", "0", "11")
+			})
+		})
+	}
+}
+
+func TestKeysWithoutASchemaOrOfAnotherTableStayApart(t *testing.T) {
+	of := func(table string) string {
+		return `{"schema":{"type":"struct","name":"` + table + `.Key"},"payload":{"id":1}}`
+	}
+	reader, seen := newKeyReader(tablefile.Layout{}), map[keyHash]string{}
+	for _, key := range []string{
+		of("a"), of("b"), `{"payload":{"id":1},"schema":{"type":"struct","name":"c"}}`, `{"payload":{"id":1},"schema":{"type":"struct","name":"d"}}`,
+		`{"id":1}`, `{"id": 1}`, "\x00" + `{"id":1}`, `{"schema":null,"payload":{"id":1}}`, "\x00\x00\x00\x00\x01a", "\x00\x00\x00\x00\x02a",
+	} {
+		hash, _ := reader.identify(&tablefile.Event{Record: record.Record{Key: []byte(key)}})
+		if other, isTaken := seen[hash]; isTaken {
+			t.Errorf("%q is taken for %q", key, other)
+		}
+		seen[hash] = key
+	}
+}
+
+func BenchmarkIdentifyAKeyOfConnect(b *testing.B) {
+	reader := newKeyReader(tablefile.Layout{})
+	e := &tablefile.Event{Record: record.Record{
+		Key: []byte(`{"schema":{"type":"struct","fields":[{"type":"int32","optional":false,"field":"id"}],"optional":false,"name":"shop.public.t.Key"},"payload":{"id":17}}`),
+	}}
+	for b.Loop() {
+		reader.identify(e)
+	}
+}

@@ -46,8 +46,10 @@ func (v *view) takeIn(ctx context.Context, pieces []*piece) error {
 		v.pieces = append(v.pieces, p)
 		v.keys.addSpans(p)
 		for _, s := range sightings[i] {
-			if !s.truncated && !v.isBuried(s.spot) {
-				v.keys.see(s, p)
+			if !s.truncated && !v.isBuried(s.spot) && v.keys.see(s) {
+				p.current++
+			} else {
+				p.pass(s.spot)
 			}
 		}
 	}
@@ -87,7 +89,7 @@ func (v *view) recallTombstones(ctx context.Context, fromMs int64) error {
 		}
 		for _, s := range slices.Concat(sightings...) {
 			if s.tombstone && s.commitMs() >= fromMs && s.offset < v.keys.end(s.partition()) {
-				v.keys.see(s, nil)
+				v.keys.see(s)
 			}
 		}
 	}
@@ -122,15 +124,17 @@ func (v *view) sight(ctx context.Context, by rules, p *piece) (sightings []sight
 			if e.Offset < p.start(e.Partition) {
 				return nil
 			}
-			switch op := reader.OpOf(e); {
-			case op == change.Truncates:
+			op := reader.OpOf(e)
+			if op == change.Truncates {
 				truncations = withTruncations(truncations, placeOf(e, reader.OriginOf(e)))
-			case e.Key == nil:
-			case op == change.Deletes:
-				sightings = append(sightings, sighting{spot: spotOf(e), key: hashOf(e.Key), tombstone: true})
-			default:
-				sightings = append(sightings, sighting{spot: spotOf(e), key: hashOf(e.Key), truncated: by.truncates(e, reader)})
 			}
+			if e.Key == nil {
+				return nil
+			}
+			s := sighting{spot: spotOf(e), tombstone: op == change.Deletes}
+			s.key, s.encoding = reader.identify(e)
+			s.truncated = op == change.Truncates || op == change.Writes && by.truncates(e, reader.Reader)
+			sightings = append(sightings, s)
 			return nil
 		}
 		for i, data := range p.data {

@@ -269,11 +269,16 @@ func (v *view) apply(ctx context.Context, batch []*piece, next *index.Latest) er
 		next.Extracts = append(next.Extracts, p.extract)
 		next.Outgrown = max(next.Outgrown, p.outgrown)
 	}
-	next.Moved = next.Moved || v.keys.moved
+	next.Moved = next.Moved || v.keys.moved || v.keys.hasEncodings && v.isCompacted()
 	if v.stored.Revision != 0 && bytes.Equal(next.Encode(), v.stored.Encode()) {
 		return nil
 	}
 	return v.publish(ctx, *next, oldest)
+}
+
+func (v *view) isCompacted() bool {
+	t := v.Topics.Current().ByID(v.topic)
+	return t != nil && t.Config.Compacts()
 }
 
 func (v *view) publish(ctx context.Context, next index.Latest, oldest cluster.Generation) error {
