@@ -3,6 +3,7 @@ package restore
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"testing"
 	"testing/synctest"
 
@@ -95,6 +96,31 @@ func TestAnOriginalThatWasSaidToBeGoneNeitherServesNorSweepsNorRestores(t *testi
 		// The copy is now the cluster's bucket, and needs no flag again.
 		must(Run(w.ctx, w.restoring(cfg.Store)))
 	})
+}
+
+func TestARestoreThatLackedTheLogBucketsHidesNoSegmentFromTheNext(t *testing.T) {
+	for with, standIn := range map[string]func(objstore.Store) objstore.Store{
+		"none": func(main objstore.Store) objstore.Store { return main }, "empty ones": newLogBuckets("log-").beside,
+	} {
+		t.Run(with, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				store := newLogBuckets("log-").beside(w.Store)
+				w.moveToStore(store)
+				broker, segment := must(cluster.Join(w.ctx, w.Catalog, store)), []byte("an acknowledged segment")
+				name := broker.NewSegmentName(false)
+				must(broker.PutSegment(w.ctx, store, name, segment, crc32.Checksum(segment, crc32.MakeTable(crc32.Castagnoli))))
+
+				cfg := w.restoring(standIn(w.Store))
+				cfg.OtherLogBuckets = true
+				must(Run(w.ctx, cfg))
+
+				if size := must(sizes(w.ctx, store, "log/"))[name]; size != int64(len(segment)) {
+					t.Errorf("the log buckets are back, and the segment is listed with %d bytes", size)
+				}
+			})
+		})
+	}
 }
 
 func TestARestoreFromAnOldFileGoesByTheLogBucketsThatTheClusterHadLast(t *testing.T) {

@@ -68,3 +68,34 @@ func (l *LogStore) copyFences(ctx context.Context, folder string, to *logBucket)
 	}
 	return copies.Wait()
 }
+
+// WithoutMainFences is for a restore that lacks the cluster's log buckets, and so cannot know which names are taken.
+// Its fences in the main bucket would hide those segments for good, also if the log buckets came back.
+func WithoutMainFences(s Store) Store {
+	l := s.Log()
+	if l == nil {
+		return fenceless{s}
+	}
+	var buckets [LogBucketCount]LogBucket
+	for i, b := range l.buckets {
+		buckets[i] = b.LogBucket
+	}
+	return NewLogStore(fenceless{l.Store}, l.mainName, buckets)
+}
+
+// A fenceless store answers the PUT of a fence on a name of the log, but does not keep it.
+type fenceless struct{ Store }
+
+func (s fenceless) Put(ctx context.Context, name string, data []byte) error {
+	if !isInLog(name) || !IsCreate(ctx) || len(data) > MaxFenceBytes {
+		return s.Store.Put(ctx, name, data)
+	}
+	_, err := s.Get(ctx, name, Whole)
+	switch {
+	case err == nil:
+		return ErrExists
+	case errors.Is(err, ErrNotFound):
+		return nil
+	}
+	return err
+}
