@@ -201,3 +201,21 @@ func TestARestoreFencesAllWhenItsNewestLogObjectsCannotBeRead(t *testing.T) {
 		w.wantRead(t, kgo.ReadCommitted(), salvageTopic, "a")
 	})
 }
+
+func TestARestoreFromAFileGivesOutNoOffsetOfAFileWithoutRows(t *testing.T) {
+	transactionScript(t, func(t *testing.T, w *world, x *transactor) {
+		backup := must(cataloglog.Take(t.Context(), w.catalog))
+		x.write("t", "a", "b", "c").abort()
+		time.Sleep(5 * time.Minute) // for the sweep to take their segments
+		w.loseBackups(t)
+
+		_, accept := w.restoreReadOnly(t, backup)
+		accept()
+		event := &kgo.Record{Topic: "t", Value: []byte("d")}
+		must(0, w.kafkaClientFor(t).ProduceSync(t.Context(), event).FirstErr())
+		if event.Offset < 3 {
+			t.Errorf("offset %d is given out again", event.Offset)
+		}
+		w.wantEverywhere(t, "d")
+	})
+}

@@ -154,8 +154,8 @@ func (b *builder) filesPassEntries(band lane.Band, filed map[laneSlot]record.Off
 // filedBySlot returns where the stray files end, in the partitions that the log objects know.
 func (b *builder) filedBySlot() map[laneSlot]record.Offset {
 	filed := map[laneSlot]record.Offset{}
-	for id, t := range b.tables {
-		ends := filedEnds(b.strayFiles[id])
+	for _, t := range b.tables {
+		ends := b.endsOfFiles(t)
 		for partition := range min(t.Partitions, int32(len(ends))) {
 			id, slot := t.Place(partition)
 			filed[laneSlot{id, slot}] = ends[partition]

@@ -5,10 +5,23 @@ import (
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
+const rangesSuffix = "-ranges.json.gz"
+
+// IsRanges reports whether an object has those of a snapshot of a table.
+func IsRanges(table topic.ID, object string) bool {
+	return strings.HasPrefix(object, Folder(table)+"metadata/") && strings.HasSuffix(object, rangesSuffix)
+}
+
+// RangesAt returns those in an object whose snapshot is not at hand.
+func (r Reader) RangesAt(ctx context.Context, object string) (iceberg.Ranges, error) {
+	return read(ctx, r, object, iceberg.DecodeRanges)
+}
+
 // rangesOf returns the name of a snapshot's ranges, given that of its manifest list.
-func rangesOf(list string) string { return strings.TrimSuffix(list, listSuffix) + "-ranges.json.gz" }
+func rangesOf(list string) string { return strings.TrimSuffix(list, listSuffix) + rangesSuffix }
 
 // NameRanges makes a snapshot's summary name its ranges, and adds them to uploads.
 // It does nothing if they have no holes.
