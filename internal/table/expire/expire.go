@@ -1,6 +1,6 @@
 // Package expire applies retention to tables.
 //
-// An event's age is that of its commit, whatever its timestamp says. A file
+// An event's age is that of its commit, or of its transaction's, whatever its timestamp says. A file
 // expires when its newest event has, and only together with all files before it
 // in its chain, so every partition loses a prefix and no event goes early.
 // Package merge moves the starts into a file that spans too long to wait for.
@@ -8,6 +8,7 @@ package expire
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -27,17 +28,26 @@ func FollowsStarts(t *topic.Topic) bool {
 // files if DeleteRecords has passed all their rows. It returns the files.
 //
 // now must not be ahead of the true time. The zero Time expires nothing. A file that is due stays unless mayGo.
-func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, t *topic.Topic, root *index.Root, now time.Time, mayGo func(*index.Node) bool) (dropped []*index.Node, err error) {
-	leftStream := olderThan(now, t.Config.Retention())
-	leftTable := olderThan(now, t.Config.TableRetention())
+func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, t *topic.Topic, root *index.Root, now time.Time,
+	transactions Transactions, mayGo func(*index.Node) bool,
+) (dropped []*index.Node, err error) {
+	cutoff := func(committedMs int64) int64 { return transactions.Cutoff(ctx, t.ID, committedMs) }
+	leftStream := olderThan(now, t.Config.Retention(), cutoff)
+	leftTable := olderThan(now, t.Config.TableRetention(), cutoff)
 	var starts index.Offsets
 	if FollowsStarts(t) {
 		if starts, err = reader.Starts(ctx, root); err != nil {
 			return nil, err
 		}
+	} else if leftStream != nil {
+		// The table keeps files that left the stream long ago, and the ledger need not be asked about those each time.
+		if passed, err := reader.Starts(ctx, root); err == nil {
+			isOld := leftStream
+			leftStream = func(n *index.Node) bool { return n.AllBelow(passed) || isOld(n) }
+		}
 	}
 	gone := func(n *index.Node) bool {
-		isDue := leftTable != nil && leftTable(n) || n.AllBelow(starts)
+		isDue := n.AllBelow(starts) || leftTable != nil && leftTable(n)
 		return isDue && mayGo(n)
 	}
 
@@ -76,12 +86,13 @@ func dropFronts(ctx context.Context, edit *index.Edit, bands []index.Band, gone 
 }
 
 // olderThan returns the test for a node's expiry, or nil if nothing can expire.
-func olderThan(now time.Time, retention time.Duration) func(*index.Node) bool {
+func olderThan(now time.Time, retention time.Duration, cutoff func(committedMs int64) int64) func(*index.Node) bool {
 	if now.IsZero() || retention == topic.Forever {
 		return nil
 	}
-	cutoffMs := now.UnixMilli() - retention.Milliseconds()
-	return func(n *index.Node) bool { return n.MaxCommit < cutoffMs }
+	committedMs := now.UnixMilli() - retention.Milliseconds()
+	writtenMs := sync.OnceValue(func() int64 { return cutoff(committedMs) })
+	return func(n *index.Node) bool { return n.MaxCommit < committedMs && n.MaxCommit < writtenMs() }
 }
 
 // raiseStarts moves the starts past a chain's expired front. That may be months

@@ -31,7 +31,7 @@ func TestOneBandOfManyMayDropMoreThanItsShare(t *testing.T) {
 
 	reader, root := index.NewReader(w.Store, 1<<20), w.Table(wide).Root
 	edit := reader.Edit(wide, root, w.Cluster.NewName)
-	dropped, err := expire.Apply(t.Context(), reader, edit, wide, root, time.Now().Add(2*wide.Config.TableRetention()), func(*index.Node) bool { return true })
+	dropped, err := expire.Apply(t.Context(), reader, edit, wide, root, time.Now().Add(2*wide.Config.TableRetention()), nil, func(*index.Node) bool { return true })
 	w.Must(err)
 	if len(dropped) != total {
 		t.Errorf("dropped %d of %d expired files", len(dropped), total)

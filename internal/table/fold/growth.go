@@ -97,7 +97,8 @@ func (b *band) noticeDeletions(ctx context.Context, tailBytes map[*topic.Topic]i
 	for i, t := range topics {
 		limit := t.Config.RetentionBytes()
 		mayBeFull := limit != topic.Unbounded && roots[i].Iceberg.Bytes+tailBytes[t] > limit
-		if mayBeFull || b.hasStartInTail(ctx, t, roots[i]) {
+		isAwaited := b.Awaited != nil && b.Awaited(t.ID)
+		if mayBeFull || isAwaited || b.hasStartInTail(ctx, t, roots[i]) {
 			b.pacer.makeDue(t.ID)
 		}
 	}

@@ -40,7 +40,7 @@ func (m *Merger) cut(ctx context.Context, t *topic.Topic, c *chain, root *index.
 	if err != nil {
 		return true, err
 	}
-	file, err := m.firstKept(ctx, root, c.band, starts, cutoffMs)
+	file, cutoffMs, err := m.firstToCut(ctx, t.ID, root, c.band, starts, cutoffMs, c.cutMs, retention)
 	if err != nil {
 		return false, err
 	}
@@ -85,7 +85,7 @@ func (m *Merger) cutTable(ctx context.Context, t *topic.Topic, c *chain, v chain
 		return nil, trim{}, true, nil
 	}
 	cutoffMs := now.UnixMilli() - retention.Milliseconds()
-	file, err := m.firstKept(ctx, v.root, c.band, nil, cutoffMs)
+	file, cutoffMs, err := m.firstToCut(ctx, t.ID, v.root, c.band, nil, cutoffMs, 0, retention)
 	if err != nil {
 		return nil, trim{}, true, err
 	}
@@ -117,6 +117,21 @@ func (m *Merger) cutTable(ctx context.Context, t *topic.Topic, c *chain, v chain
 		return nil, trim{}, true, nil
 	}
 	return []*index.Node{file}, expired, true, nil
+}
+
+// firstToCut is firstKept by the time of events' commits. It also returns the cutoff for the times that files have.
+func (m *Merger) firstToCut(ctx context.Context, id topic.ID, root *index.Root, band index.Band, starts index.Offsets,
+	committedMs, lastCutMs int64, retention time.Duration,
+) (_ *index.Node, cutoffMs int64, _ error) {
+	file, err := m.firstKept(ctx, root, band, starts, committedMs)
+	if due, _ := cutDue(file, lastCutMs, committedMs, retention); !due || err != nil {
+		return file, committedMs, err
+	}
+	cutoffMs = m.Transactions.Cutoff(ctx, id, committedMs)
+	if cutoffMs < committedMs {
+		file, err = m.firstKept(ctx, root, band, starts, cutoffMs)
+	}
+	return file, cutoffMs, err
 }
 
 // firstKept returns a chain's first file that may have an event to keep, or nil.
