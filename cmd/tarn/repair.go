@@ -32,7 +32,7 @@ type repairCmd struct {
 	AcceptRevivedKeys bool        `env:"-" help:"If a compacted file is lost with its hole map, or an erasure's order is lost, take rows from older objects, though deleted keys may come back."`
 	Depth             check.Depth `default:"files" enum:"names,files" help:"How much to read. names: all but the table files. files: those too."`
 	Topic             []string    `narrows:"" placeholder:"NAME" help:"Look only at these topics, and their lanes."`
-	Object            []string    `narrows:"" placeholder:"NAME" help:"Of the table files, read only these."`
+	Object            []string    `narrows:"" placeholder:"NAME" help:"Read no other table files, and accept no other losses."`
 
 	command.ClusterFile
 	durableFlags
@@ -46,6 +46,7 @@ func (c *repairCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Cont
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
 		cfg := repair.Config{Catalog: cat, Store: store, Bucket: bucket, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss, Topics: c.Topic, Logger: log}
 		cfg.AcceptRevivedKeys = c.AcceptRevivedKeys
+		cfg.AcceptOnlyIn = c.Object
 		if c.Depth == check.Names || len(c.Object) > 0 {
 			cfg.Reads = func(object string) bool { return slices.Contains(c.Object, object) }
 		}

@@ -263,12 +263,12 @@ func (l *laneAttempt) planHold() {
 	hold := l.fix.Hold()
 	switch {
 	case l.commit != nil:
-	case hold.Lasts(l.nowMs()) && !l.AcceptLoss:
+	case hold.Lasts(l.nowMs()) && !l.acceptsLossIn(hold.Object):
 		l.left.LostProducers = append(l.left.LostProducers, l.loss(hold.Object))
 		for _, object := range l.givenUp {
 			l.repaired(object, "opened the lane to new producers, and to those that are not idempotent")
 		}
-	case l.AcceptLoss && hold != lane.Hold{}:
+	case l.acceptsLossIn(hold.Object) && hold != lane.Hold{}:
 		loss := l.loss(hold.Object)
 		loss.Accepted = !l.DryRun
 		l.done.LostProducers = append(l.done.LostProducers, loss)

@@ -378,7 +378,7 @@ func (t *tail) spillOf(share topic.Share, position lane.Position) string {
 // that come before one which can be taken.
 func (t *tableAttempt) rewriteSteps(ctx context.Context, steps []*step) error {
 	rewrite := func(s *step) (err error) {
-		o := order{want: s.want, plainBytes: int64(s.bytes), unfolded: true, undecided: len(s.undecided)}
+		o := order{want: s.want, plainBytes: int64(s.bytes), damaged: s.damaged, unfolded: true, undecided: len(s.undecided)}
 		s.rewrite, err = t.rewriteOnce(ctx, o, func(bool) ([]*source, error) {
 			donors, err := t.donorsFor(ctx, "")
 			return append(t.blocksOf(s.share, s.entries), donors...), err
@@ -391,7 +391,7 @@ func (t *tableAttempt) rewriteSteps(ctx context.Context, steps []*step) error {
 	}
 	needed := 0
 	for i, s := range steps {
-		if len(s.undecided) > 0 || s.damaged != "" && len(s.lost) > 0 && !t.AcceptLoss {
+		if len(s.undecided) > 0 || s.damaged != "" && len(s.lost) > 0 && !t.acceptsLossIn(s.damaged) {
 			break
 		} else if s.damaged != "" {
 			needed = i
@@ -420,7 +420,7 @@ func (t *tableAttempt) takeSteps(steps []*step) (files []*index.Proposal, throug
 			t.unrepaired("%s is damaged; its events are safe, but wait for %s", s.damaged, awaited)
 			continue
 		case blocked:
-			if t.AcceptLoss && !t.DryRun {
+			if t.acceptsLossIn(s.damaged) && !t.DryRun {
 				t.unrepaired("%s is damaged; accepting its loss waits for %s", s.damaged, awaited)
 			}
 			t.leave(s.rewrite, s.damaged)

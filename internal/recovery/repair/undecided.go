@@ -79,12 +79,14 @@ func (t *tableAttempt) spansOf(ctx context.Context, s *step) (spans []span, _ er
 }
 
 // maimed returns the undecided transactions that some steps have lost events of, each with a damaged object.
-func maimed(steps []*step) map[lane.Ticket]string {
+// That is one whose loss is accepted, if there is any.
+func (t *tableAttempt) maimed(steps []*step) map[lane.Ticket]string {
 	objects := map[lane.Ticket]string{}
 	for _, s := range steps {
 		for _, sp := range s.undecided {
 			touches := func(l Loss) bool { return l.Partition == sp.partition && l.First < sp.End && sp.First < l.End }
-			if s.damaged != "" && slices.ContainsFunc(s.lost, touches) {
+			known, has := objects[sp.Ticket]
+			if s.damaged != "" && slices.ContainsFunc(s.lost, touches) && (!has || !t.acceptsLossIn(known)) {
 				objects[sp.Ticket] = s.damaged
 			}
 		}
@@ -94,7 +96,7 @@ func maimed(steps []*step) map[lane.Ticket]string {
 
 // planAborts reports the open transactions that have lost events. It plans to abort them if losses are accepted.
 func (t *tableAttempt) planAborts(ctx context.Context, steps []*step) (planned bool, _ error) {
-	objects := maimed(steps)
+	objects := t.maimed(steps)
 	if len(objects) == 0 {
 		return false, nil
 	}
@@ -102,20 +104,25 @@ func (t *tableAttempt) planAborts(ctx context.Context, steps []*step) (planned b
 	if err != nil {
 		return false, err
 	}
-	accepted := t.AcceptLoss && !t.DryRun
 	aborts := map[lane.Ticket]Abort{}
 	for ticket, object := range objects {
-		if p := state.YetToEnd(ticket); p != nil {
-			aborts[ticket] = Abort{TransactionalID: p.Name, Topic: t.topic.Name, Object: object, Accepted: accepted}
+		p := state.YetToEnd(ticket)
+		if p == nil {
+			continue
+		}
+		abort := Abort{TransactionalID: p.Name, Topic: t.topic.Name, Object: object, Accepted: t.acceptsLossIn(object) && !t.DryRun}
+		if abort.Accepted {
+			aborts[ticket] = abort
+			t.givenUp = append(t.givenUp, object)
+		} else {
+			t.left.Aborts = append(t.left.Aborts, abort)
 		}
 	}
-	if !accepted || len(aborts) == 0 {
-		t.left.Aborts = slices.AppendSeq(t.left.Aborts, maps.Values(aborts))
+	if len(aborts) == 0 {
 		return false, nil
 	}
 
 	t.done.Aborts = slices.Collect(maps.Values(aborts))
-	t.givenUp = slices.Collect(maps.Values(objects))
 	t.commit = func(ctx context.Context) error {
 		if err := t.keepGivenUp(ctx); err != nil {
 			return err

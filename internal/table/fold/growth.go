@@ -67,24 +67,22 @@ func (b *band) noticeGrowth(ctx context.Context) {
 		tail.bytes += backlog.Bytes()
 		tails[owners[i]] = tail
 	}
-	tailBytes := map[*topic.Topic]int64{}
+	var resting []*topic.Topic
 	for t, tail := range tails {
 		entriesInAllBands := tail.entries * int64(len(t.Shares())) / tail.lanes
 		if tail.bytes > maxTailBytes || entriesInAllBands > maxTailEntries {
 			b.pacer.makeDue(t.ID)
 		} else if tail.entries > 0 {
-			tailBytes[t] = tail.bytes
+			resting = append(resting, t)
 		}
 	}
-	b.noticeDeletions(ctx, tailBytes)
+	b.noticeDeletions(ctx, resting)
 }
 
 // noticeDeletions makes due the tables that may have to lose events, since only those in files can go.
-func (b *band) noticeDeletions(ctx context.Context, tailBytes map[*topic.Topic]int64) {
-	var topics []*topic.Topic
+func (b *band) noticeDeletions(ctx context.Context, topics []*topic.Topic) {
 	var ids []topic.ID
-	for t := range tailBytes {
-		topics = append(topics, t)
+	for _, t := range topics {
 		ids = append(ids, t.ID)
 	}
 	if len(ids) == 0 {
@@ -95,10 +93,8 @@ func (b *band) noticeDeletions(ctx context.Context, tailBytes map[*topic.Topic]i
 		return
 	}
 	for i, t := range topics {
-		limit := t.Config.RetentionBytes()
-		mayBeFull := limit != topic.Unbounded && roots[i].Iceberg.Bytes+tailBytes[t] > limit
 		isAwaited := b.Awaited != nil && b.Awaited(t.ID)
-		if mayBeFull || isAwaited || b.hasStartInTail(ctx, t, roots[i]) {
+		if isAwaited || b.hasStartInTail(ctx, t, roots[i]) {
 			b.pacer.makeDue(t.ID)
 		}
 	}

@@ -64,3 +64,13 @@ func TestOnlyAFileThatFollowsAnotherOfItsHourIsLight(t *testing.T) {
 		}
 	}
 }
+
+// retention.bytes counts only what is folded.
+func TestALongTableLagGivesWayToALimitOfSize(t *testing.T) {
+	for limit, want := range map[string]bool{"1048576": true, "-1": false} {
+		config := topic.Config{topic.RetentionBytes: limit, topic.TableLagMs: "900000"}
+		if got := (interval{fill: time.Hour}).due(&topic.Topic{Partitions: 1, Spans: []topic.Span{{Count: 1}}, Config: config}, 1, time.Minute); got != want {
+			t.Errorf("with retention.bytes=%s, a fold is due after a minute: %v", limit, got)
+		}
+	}
+}
