@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -92,7 +93,9 @@ func TestZonesThatTakeTurnsLoseFewCommitsAndReadASegmentOnce(t *testing.T) {
 			if objstore.IsUrgent(ctx) {
 				eager.Add(1)
 			}
-			time.Sleep(100 * time.Millisecond)
+			if err := backoff.Sleep(ctx, 100*time.Millisecond); err != nil {
+				return err
+			}
 			return do()
 		})
 		const commits, othersSegments = zones * zonedLanes * zonedRounds, (zones - 1) * zonedRounds
@@ -108,7 +111,10 @@ func TestZonesThatTakeTurnsLoseFewCommitsAndReadASegmentOnce(t *testing.T) {
 func TestAConsumerGetsOtherZonesEventsThoughPreloadsFailOrEndOutOfOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		writeInZones(t, func(ctx context.Context, c objstore.Call, do func() error) error {
-			time.Sleep(rand.N(400 * time.Millisecond))
+			// A lease check that has been given up must end, or it could outlast the test.
+			if err := backoff.Sleep(ctx, rand.N(400*time.Millisecond)); err != nil {
+				return err
+			}
 			if rand.N(4) == 0 {
 				return fmt.Errorf("%s: %w", c.Name, objstore.ErrInjected)
 			}
