@@ -12,6 +12,7 @@ It does not within that second, nor when it stalls, drains or is left out, and a
 | A flag in the redirect | Exact, but a change of the protocol between brokers |
 | **A writer that has offered in the last 15 s follows a handover at once** | One rule for every reason. It costs an empty entry for a band that is not written again |
 
-A band is still left untidy if all its writers stop first, or its sequencer dies. A model that read the fix found a third way: the join is made once, and is not repeated if the successor defers it, as it does while the catalog is slow.
+A band is still left untidy if all its writers stop first, or its sequencer dies. A model that read the fix found a third way: the join was made once, and not repeated if the successor deferred it, as it does while the catalog is slow.
+Now it is repeated every two seconds, until a Welcome comes or the last offer is a minute old. That also covers offers which were still open at the handover, and then timed out.
 
-**Test:** `TestABandThatIsHandedOverJustAfterItsLastEventIsCheckpointed`. The fault test is unchanged.
+**Tests:** `TestABandThatIsHandedOverJustAfterItsLastEventIsCheckpointed`, `TestABandIsCheckpointedThoughItsNextSequencerLacksTheCatalogAtTheHandover`. The fault test is unchanged.

@@ -23,6 +23,8 @@ const (
 	maxHops = 4
 	// welcomeLife is how old a band's head may be when a quiet writer next offers.
 	welcomeLife = time.Second
+	// reopenEvery is how often a band without offers is joined after a handover, until it has a sequencer or is idle.
+	reopenEvery = 2 * time.Second
 	// idleLife is how long an unused band or link is kept, at least.
 	idleLife = time.Minute
 )
@@ -32,7 +34,7 @@ type sequencers struct {
 	cfg     *Config
 	name    string // of this process
 	metrics *metrics
-	busy    chan struct{} // there may be unsettled offers
+	busy    chan struct{} // a band may have begun to wait
 
 	mu       sync.Mutex
 	bands    map[lane.Band]*band
@@ -57,6 +59,9 @@ type band struct {
 	next, replace int32
 	joined        time.Time
 	hops          int // since joined
+	// unopened says that it was handed over soon after an offer, and has had no Welcome since.
+	unopened bool
+	reopened time.Time // when a Join was last sent for that reason
 
 	wait wait
 }
@@ -146,16 +151,20 @@ func (s *sequencers) close() {
 	}
 }
 
-// seekAll also forgets what is idle. It reports whether any offer is unsettled.
-func (s *sequencers) seekAll() (unsettled bool) {
+// seekAll also forgets what is idle. It reports whether any band has an offer, or waits to be opened.
+func (s *sequencers) seekAll() (waiting bool) {
 	s.mu.Lock()
 	defer s.unlock()
 	s.countWaits()
 	for id, b := range s.bands {
-		if len(b.offers) > 0 {
-			unsettled = true
+		switch {
+		case len(b.offers) > 0:
+			waiting = true
 			s.seek(b)
-		} else if min(time.Since(b.heard), time.Since(b.joined)) > idleLife {
+		case b.unopened && b.link == nil && time.Since(b.offered) < idleLife:
+			waiting = true
+			s.reopen(b)
+		case min(time.Since(b.heard), time.Since(b.joined)) > idleLife:
 			delete(s.bands, id)
 		}
 	}
@@ -164,7 +173,20 @@ func (s *sequencers) seekAll() (unsettled bool) {
 			s.drop(l)
 		}
 	}
-	return unsettled
+	return waiting
+}
+
+// reopen asks for a sequencer, for a band that has no offers. A broker opens a band only when a writer joins it. So if the
+// last offers came just before a handover, nobody would make the band's closing checkpoint, and its entries and trailers would stay.
+func (s *sequencers) reopen(b *band) {
+	if time.Since(b.reopened) < reopenEvery {
+		return
+	}
+	b.reopened = time.Now()
+	if b.next == sequence.Nobody {
+		b.next = s.cfg.Hint(b.id)
+	}
+	s.join(b, b.next, b.replace)
 }
 
 // seek asks for a sequencer, if b has none that answers. b has unsettled offers.
@@ -265,6 +287,8 @@ func (s *sequencers) takeWelcome(from *link, w *sequence.Welcome) {
 	}
 	b.wait.noteWelcome(from.broker)
 	b.link = from
+	b.unopened = false
+	b.reopened = time.Time{}
 	b.term = w.Term
 	b.noteHead(w.Head)
 	b.next = from.broker
@@ -283,12 +307,13 @@ func (s *sequencers) takeRedirect(from *link, r *sequence.Redirect) {
 	// With a link, this answers a request to replace that one. It is news if a third broker has done so.
 	if b.link == nil || r.To != b.link.broker {
 		s.turnTo(b, r.To, r.Replace)
-		// A broker opens a band only when a writer joins it. So if the last offers came just before a handover,
-		// nobody would make the band's closing checkpoint, and its entries and trailers would stay.
 		handedOver := r.Replace == from.broker && r.To != from.broker
-		if handedOver && len(b.offers) == 0 && time.Since(b.offered) < sequence.QuietAfter && b.hops < maxHops {
-			b.hops++
-			s.join(b, r.To, r.Replace)
+		if handedOver && time.Since(b.offered) < sequence.QuietAfter {
+			b.unopened = true
+			nudge(s.busy)
+			if len(b.offers) == 0 {
+				s.reopen(b)
+			}
 		}
 		return
 	}

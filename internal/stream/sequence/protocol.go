@@ -147,7 +147,8 @@ type Welcome struct {
 }
 
 // Redirect says that the broker does not sequence the band, and has forgotten the writer's offers.
-// Some may be committed all the same. A writer with nothing unsettled only takes note of To.
+// Some may be committed all the same. A writer with nothing unsettled only takes note of To,
+// unless the band is handed over soon after its last offer. Then it joins, so that the band gets its closing checkpoint.
 type Redirect struct {
 	Band    lane.Band
 	To      int32 // may be the same broker

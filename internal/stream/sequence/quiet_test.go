@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/sequence"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 )
@@ -112,6 +113,29 @@ func TestABandThatFallsQuietAsItMovesIsCheckpointed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABandIsCheckpointedThoughItsNextSequencerLacksTheCatalogAtTheHandover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.hint.Store(1)
+		a, b := r.start(1, defaults), r.start(2, defaults)
+		orders := a.create("orders", 1)
+		const events = 150
+		for i := range int32(events) {
+			must(0, a.produce(event(orders, 0, 7, i)).Err)
+			time.Sleep(200 * time.Millisecond)
+		}
+		b.catalog.SetFaults(catalog.Faults{FailBefore: 1})
+		r.hint.Store(2)
+		a.Sequencer.Drain(t.Context())
+		time.Sleep(20 * time.Second)
+		b.catalog.SetFaults(catalog.Faults{})
+		time.Sleep(time.Minute)
+		if got := r.checkpointOf(orders).Position; got < events {
+			t.Errorf("after %d entries the checkpoint is at %d", events, got)
+		}
+	})
 }
 
 func TestABandThatIsHandedOverJustAfterItsLastEventIsCheckpointed(t *testing.T) {
