@@ -8,3 +8,6 @@ So the notice ran out during a rest, and one probe that happened to be quick the
 **Fix.** A rest prolongs the notice too, within the same bounds. To stop the notice's clock instead would have let a catalog that stays slow put off a needed takeover five times as long.
 
 The test is unchanged, and then passed 145 times of 145.
+
+A model that read the fix found that it could also shorten a notice. The bound goes by the slowest probe that accused the holder, and a slow probe for a plain Join is not one of those.
+So two seconds became 16 ms, just as the catalog turned slow. Now prolonging never shortens (`TestASlowProbeDoesNotCutANoticeShort`).

@@ -114,8 +114,9 @@ func (n *notice) allowFor(probe time.Duration) {
 	}
 }
 
+// prolong never shortens the notice, which a long wait may have made longer than its probes would.
 func (n *notice) prolong(by time.Duration) {
-	n.length = min(n.length+by, noticeProbes*n.slowest, maxNotice)
+	n.length = max(n.length, min(n.length+by, noticeProbes*n.slowest, maxNotice))
 }
 
 type waitingJoin struct {

@@ -99,6 +99,22 @@ func TestAWriterThatInsistsGivesEachHolderATurnAndThenAsksForAPause(t *testing.T
 	})
 }
 
+func TestASlowProbeDoesNotCutANoticeShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDrive(t)
+		quickly, slowly := heldBy(other, time.Hour), heldBy(other, time.Hour)
+		quickly.took, slowly.took = time.Millisecond, time.Second
+		sentBack := &Redirect{To: other, Replace: Nobody}
+		d.noteWait(&Insist{Waited: noticesPerWait * maxTruce})
+		d.want(d.ask(Nobody, true, quickly, other), doNothing, sentBack)
+		// This Join accuses nobody, so its probe is not among the notice's.
+		d.want(d.ask(Nobody, false, slowly, other), doNothing, sentBack)
+		if d.notice.length < maxTruce {
+			t.Errorf("a notice of %v has become one of %v", maxTruce, d.notice.length)
+		}
+	})
+}
+
 // From every state that five events can reach, no Join is left without a reply, and a writer that insists gets the band.
 func TestNoStateOfATakeoverIsADeadEnd(t *testing.T) {
 	type event struct {
