@@ -2,11 +2,18 @@ package sim
 
 import (
 	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -71,4 +78,74 @@ func TestAFullWindowHoldsNoEventBackForLong(t *testing.T) {
 			t.Errorf("the p99 from producer to consumer is %v", p99)
 		}
 	})
+}
+
+// Writers in three zones share each band, so each waits for the others' uploads, and some of those take two trips.
+func TestTheStreamGoesOnInThreeZonesWhileEveryRequestToTheStoreIsLate(t *testing.T) {
+	for _, delay := range []time.Duration{3 * time.Second, 4 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			zoned := &scenario{Brokers: 3, Compactors: 1, Zones: []string{"a", "b", "c"}, Grace: 10 * time.Minute}
+			scriptIn(t, zoned, calm, func(t *testing.T, w *world) {
+				w.create(topic.Spec{Name: "t", Partitions: 1})
+				var producers sync.WaitGroup
+				defer producers.Wait()
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				var answers answerCount
+				for broker := range zoned.Brokers {
+					for i := range 4 {
+						producers.Go(func() {
+							// A broker that has been out of the routing closes its connections.
+							var sequence int32
+							for answers.produce(ctx, w.connect(t, broker), int64(1+4*broker+i), &sequence) != nil {
+								t.Logf("a producer connects to broker %d again", broker)
+							}
+						})
+					}
+				}
+				time.Sleep(10 * time.Second)
+				for _, n := range w.nodes {
+					n.process().store.SetFaults(objstore.Faults{MinDelay: delay, MaxDelay: delay + delay/20})
+				}
+				time.Sleep(20 * time.Second)
+
+				const watched = time.Minute
+				answers.acked.Store(0)
+				answers.timedOut.Store(0)
+				time.Sleep(watched)
+				// Each producer waits for its last answer. That may take two trips to the store, and a pause.
+				least := int64(4*zoned.Brokers) * int64(watched/(2*delay+time.Second))
+				if acked, timedOut := answers.acked.Load(), answers.timedOut.Load(); acked < least || timedOut > 0 {
+					t.Errorf("%d requests were acknowledged, and %d timed out; want at least %d, and none", acked, timedOut, least)
+				}
+			})
+		})
+	}
+}
+
+type answerCount struct{ acked, timedOut atomic.Int64 }
+
+// produce sends one event after the other to partition 0 of "t", until its connection ends. It sends again what fails.
+func (a *answerCount) produce(ctx context.Context, conn *wire.Conn, producer int64, sequence *int32) error {
+	batch := new(wire.Batch)
+	batch.Add(&larkfield.Event{Value: []byte("event")})
+	for backoff.Sleep(ctx, rand.N(time.Second)) == nil {
+		request := wire.Produce{From: wire.Identity{ID: producer}, Timeout: time.Minute, Items: []wire.Item{{Topic: "t", Sequence: *sequence, Batch: batch}}}
+		if _, err := conn.Write(request.AppendTo(nil)); err != nil {
+			return err
+		}
+		reply, err := conn.ReadReply(0, true)
+		if err != nil {
+			return err
+		}
+		must(0, request.ParseReply(reply))
+		switch request.Items[0].Code {
+		case 0:
+			a.acked.Add(1)
+			*sequence++
+		case kerr.RequestTimedOut.Code:
+			a.timedOut.Add(1)
+		}
+	}
+	return nil
 }

@@ -63,7 +63,11 @@ func (c *Cluster) PutSegment(ctx context.Context, store objstore.Store, name str
 	var stored int
 	err := c.chain.Put(ctx, name, func(ctx context.Context) error {
 		return c.Leased(ctx, func(ctx context.Context) (err error) {
+			began := time.Now()
 			stored, err = objstore.CreateAny(objstore.Expecting(ctx, checksum), store, segment.CopyNames(name), data)
+			if err == nil {
+				c.storeDelay.add(time.Since(began))
+			}
 			return err
 		})
 	})

@@ -149,6 +149,7 @@ type lease struct {
 
 	mu         sync.Mutex
 	last       moment             // when the newest check began that found no end mark
+	checked    chan struct{}      // closed when that changes
 	holders    int                // Run, and the PUTs that are under way
 	endRenewal context.CancelFunc // nil unless one is under way
 	renewed    chan struct{}      // closed when that has ended
@@ -200,9 +201,30 @@ func (c *Cluster) Leased(ctx context.Context, put func(context.Context) error) e
 	if c.lease.covers(stored) {
 		return nil
 	}
-	// The clocks prove nothing, so check once more. If no restore has begun even now, any that does comes after the
-	// PUT.
-	return c.lease.checkNow(ctx)
+	return c.lease.awaitCover(ctx, stored)
+}
+
+// awaitCover checks once more, for a PUT of which the clocks prove nothing so far. If no restore has begun even now,
+// any that does comes after the PUT. That check must wait for one that is under way, which on a late store takes
+// seconds, and may cover the PUT itself.
+func (l *lease) awaitCover(ctx context.Context, put moment) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	own := make(chan error, 1)
+	go func() { own <- l.checkNow(ctx) }()
+	for {
+		l.mu.Lock()
+		covered, checked := l.last.covers(put), l.checked
+		l.mu.Unlock()
+		if covered {
+			return nil
+		}
+		select {
+		case err := <-own:
+			return err
+		case <-checked:
+		}
+	}
 }
 
 // ConfirmEpoch returns nil if the bucket has answered within the last seconds, and had no end mark.
@@ -265,7 +287,7 @@ func (l *lease) release() {
 }
 
 func newLease(check func(context.Context) error) *lease {
-	l := &lease{renewed: make(chan struct{})}
+	l := &lease{renewed: make(chan struct{}), checked: make(chan struct{})}
 	close(l.renewed)
 	l.checks = catalog.NewFresh(func(ctx context.Context) (struct{}, error) { return struct{}{}, check(ctx) })
 	l.prompt = anyEndMarks()
@@ -300,6 +322,8 @@ func (c *Cluster) checkForEnd(ctx context.Context) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last = check
+	close(l.checked)
+	l.checked = make(chan struct{})
 	return nil
 }
 

@@ -82,6 +82,27 @@ func TestTheLeaseCostsAPutNoTimeAndAnIdleNodeNoRequest(t *testing.T) {
 	})
 }
 
+func TestTheLeaseCostsAPutOneTripAtMostOnALateStore(t *testing.T) {
+	for _, delay := range []time.Duration{3 * time.Second, 4 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newLeaseScene(t)
+			s.link.SetFaults(objstore.Faults{MinDelay: delay, MaxDelay: delay})
+			var puts sync.WaitGroup
+			defer puts.Wait()
+			for range 100 {
+				puts.Go(func() {
+					began := time.Now()
+					succeeded(0, s.put())
+					if took := time.Since(began); took > 2*delay {
+						t.Errorf("a PUT took %v on a store that is %v late", took, delay)
+					}
+				})
+				time.Sleep(330 * time.Millisecond)
+			}
+		})
+	}
+}
+
 func TestTheLeaseNeedsNoListingAndNoOneName(t *testing.T) {
 	for hung := range endMarks {
 		synctest.Test(t, func(t *testing.T) {

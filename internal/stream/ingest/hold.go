@@ -15,6 +15,9 @@ import (
 // Once the oldest has been held for half the Timeout, all of them are refused.
 // Refusing only the oldest would leave gaps in producers' sequences, and the
 // batches behind a gap would be uploaded only to be refused.
+//
+// A store that is merely late keeps the window just as full. But the next upload can then take all that is held,
+// so that waits for as long as a PUT may take.
 const (
 	minUploads = 2
 	maxUploads = 32
@@ -85,12 +88,26 @@ func (w *Writer) takeOverdue() (overdue []heldRequest, wait time.Duration) {
 	if len(w.held) == 0 {
 		return nil, 0
 	}
-	if left := w.cfg.Timeout/2 - time.Since(w.held[0].since); left > 0 {
-		return nil, left
+	usual, held := w.cfg.Timeout/2, time.Since(w.held[0].since)
+	if held < usual {
+		return nil, usual - held
+	}
+	if left := w.cfg.Cluster.StoreTimeout(usual, putTrips) - held; left > 0 && w.heldBytes() <= w.cfg.SegmentBytes {
+		return nil, min(left, usual/4) // more may come
 	}
 	overdue = w.held
 	w.held = nil
 	return overdue, 0
+}
+
+// heldBytes returns the size of the held requests. The caller holds w.mu.
+func (w *Writer) heldBytes() (bytes int) {
+	for _, h := range w.held {
+		for i := range h.Batches {
+			bytes += len(h.Batches[i].Records)
+		}
+	}
+	return bytes
 }
 
 func (w *Writer) refuse(requests []heldRequest) {

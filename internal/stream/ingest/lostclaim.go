@@ -18,7 +18,7 @@ func (w *Writer) recoverClaim(running context.Context, o *offer) {
 	if !errors.Is(o.err, errNoClaim) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(running, w.cfg.Timeout)
+	ctx, cancel := context.WithTimeout(running, w.timeout())
 	defer cancel()
 	item, err := catalog.Get(ctx, w.cfg.Catalog, o.band.Key(o.result.Position))
 	if err != nil || item.Revision == 0 {

@@ -225,11 +225,13 @@ func (s *sequencers) stored(u *upload, which uint8) {
 	}
 }
 
-// awaitResult returns once o is settled. It gives o up when running ends, or at the
-// deadline. One that has by then been claimed again may wait until the other deadline.
-func (s *sequencers) awaitResult(running context.Context, o *offer, deadline, ifClaimedAgain time.Time) {
-	if o.settlesBy(running, deadline) {
+// awaitResult returns once o is settled. It gives o up when running ends, or when its upload
+// times out. One that has by then been claimed again may wait until a deadline.
+func (s *sequencers) awaitResult(running context.Context, o *offer, timedOut <-chan struct{}, ifClaimedAgain time.Time) {
+	select {
+	case <-o.done:
 		return
+	case <-timedOut:
 	}
 	if s.wasClaimedAgain(o) && o.settlesBy(running, ifClaimedAgain) {
 		return

@@ -80,7 +80,7 @@ func (o *offer) hasTimedOut(since time.Time, factor int) bool {
 		return false
 	}
 	// Its own upload is the first sign of a store that has just become slow for all.
-	timeout := min(time.Duration(factor)*max(o.member.record.timeout(), o.stored.Sub(o.arrived)), maxTimeout)
+	timeout := o.member.record.bounded(time.Duration(factor) * max(o.member.record.timeout(), o.stored.Sub(o.arrived)))
 	return min(time.Since(o.stored), time.Since(since)) >= timeout
 }
 
@@ -147,7 +147,7 @@ func (t *tenure) reportStalls() {
 		timeout := 2*o.member.record.timeout() + timeoutUploads*t.s.committer.usual()
 		waited := min(time.Since(o.stored), time.Since(t.lastProgress), time.Since(o.member.lastStalled))
 		if hindered {
-			timeout += maxTimeout
+			timeout += o.member.record.bounded(maxTimeout)
 		} else {
 			waited = min(waited, time.Since(t.open[0].made))
 		}

@@ -68,7 +68,7 @@ func claimsThatFit(waiting []claimToStore) (n int) {
 }
 
 func (l *lateClaims) put(running context.Context, claims []claimToStore) {
-	ctx, cancel := context.WithTimeout(running, callTimeout)
+	ctx, cancel := context.WithTimeout(running, l.s.storeTimeout())
 	defer cancel()
 	encoded := make([][]byte, len(claims))
 	for i, claim := range claims {

@@ -201,7 +201,7 @@ func (b *band) awaitRepairs(ctx context.Context, stored *lane.BandLog) error {
 	if b.s.cfg.CatalogLog == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, b.s.storeTimeout())
 	defer cancel()
 	for _, e := range slices.Backward(stored.Entries) {
 		if e.Broker == Nobody {

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
 )
 
 const (
@@ -11,6 +13,10 @@ const (
 	minTimeout = 300 * time.Millisecond
 	// maxTimeout leaves the writer that is held up time to get its answer.
 	maxTimeout = 3 * time.Second
+	// On a late store one upload may take three times as long as another, and writers wait longer for their answers.
+	// So a writer whose own uploads keep being slow waits for lateUploads of them, up to maxLateTimeout.
+	lateUploads    = 3
+	maxLateTimeout = cluster.MaxStoreTimeout / 2
 	// timeoutUploads is the timeout in usual uploads, once those are slow.
 	timeoutUploads = 3
 
@@ -58,6 +64,8 @@ type writerRecord struct {
 	mu     sync.Mutex
 	joined time.Time
 	upload usualTime // from an Offer until it is Stored
+	// lastUploads follow a store that turns late at once, where the usual time needs a dozen uploads of seconds each.
+	lastUploads [2]time.Duration
 	// Probation ends at the first prompt upload after its time is up, unless an earlier one still hangs.
 	onProbation bool
 	probation   penalty
@@ -66,7 +74,18 @@ type writerRecord struct {
 // timeout is how long this writer can be expected to wait for another. It follows the writer's
 // own uploads, so a loaded cluster waits longer, and a sick writer earns nothing by being slow.
 func (w *writerRecord) timeout() time.Duration {
-	return min(max(timeoutUploads*w.usualUpload(), minTimeout), maxTimeout)
+	return w.bounded(max(timeoutUploads*w.usualUpload(), minTimeout))
+}
+
+// bounded holds a timeout to maxTimeout, unless the store is too late for that.
+func (w *writerRecord) bounded(timeout time.Duration) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// From here on an upload of two trips more than its own would cause a cut.
+	if own := min(w.lastUploads[0], w.lastUploads[1]); own > maxTimeout/2 {
+		return min(lateUploads*own, maxLateTimeout)
+	}
+	return min(timeout, maxTimeout)
 }
 
 func (w *writerRecord) usualUpload() time.Duration {
@@ -80,6 +99,7 @@ func (w *writerRecord) uploaded(took time.Duration, slow bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.upload.add(took)
+	w.lastUploads = [2]time.Duration{w.lastUploads[1], took}
 	if slow && w.onProbation {
 		w.probation.impose(minProbation, maxProbation, forgiveAfter)
 	}

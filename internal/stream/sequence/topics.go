@@ -54,7 +54,7 @@ func (t *tenure) prepareTopics(l *laneState, slots lane.SlotSet) bool {
 
 // awaitTopics returns the slots of a lane whose topics the catalog log has.
 func (s *Sequencer) awaitTopics(ctx context.Context, id lane.ID) (recorded lane.SlotSet, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.storeTimeout())
 	defer cancel()
 	// The writer may know of a topic that this broker does not.
 	if err := s.cfg.Topics.Sync(ctx); err != nil {
