@@ -263,12 +263,12 @@ func (s *sequencers) abandon(reason error, offers ...*offer) {
 		if o.settled() {
 			continue
 		}
+		o.timedOut = errors.Is(reason, errNoResult) || catalog.IsTimeout(reason)
 		// The offer may still be committed, if its claim is stored already. That is why
 		// a sent offer fails as ErrUnknown.
 		o.report.Abandoned = true
 		s.sendReport(o)
 		o.err = failure(reason, o.request != nil)
-		o.timedOut = errors.Is(reason, errNoResult) || catalog.IsTimeout(reason)
 		s.settle(o)
 	}
 }
