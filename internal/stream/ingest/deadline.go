@@ -19,7 +19,9 @@ const (
 )
 
 // timeout is Config.Timeout, or as much longer as a late store makes a write.
-func (w *Writer) timeout() time.Duration { return w.cfg.Cluster.StoreTimeout(w.cfg.Timeout, writeTrips) }
+func (w *Writer) timeout() time.Duration {
+	return w.cfg.Cluster.StoreTimeout(w.cfg.Timeout, writeTrips)
+}
 
 // withTimeout returns a context that times out once u's flush is as old as the timeout. That is asked for again
 // when it runs out, since the uploads that show the store to be late are themselves under way meanwhile.
