@@ -202,7 +202,7 @@ func (g *group) admitCommit(now time.Time, commit *Commit) error {
 // checkAge refuses a commit that could undo a later one. It needs only the group's name.
 func (g *group) checkAge(commit *Commit) error {
 	if !commit.fromOutside() {
-		return g.checkOrder(commit.Connection, g.requestsOf(commit.MemberID, commits))
+		return g.checkMembersOrder(commit)
 	}
 	err := g.checkFresh(commit.Connection)
 	for i := 0; err == nil && i < len(commit.Offsets); i++ {

@@ -233,3 +233,23 @@ func TestAGroupKeepsTheOffsetsOfAnOpenTransaction(t *testing.T) {
 		w.expectOutcome(b.Delete(w.Context(), "g", b.connect()), nil)
 	})
 }
+
+func TestAMembersLateCommitIsRefusedAfterTheGroupHasLeftAndComeBack(t *testing.T) {
+	simulate(t, func(w *world) {
+		first := w.start(blind)
+		member := w.form(first, "g", 1)[0]
+		held := first.connect()
+		w.expectOutcome(w.tryOver(first, held, member, 1), nil)
+		other := w.start(blind)
+		w.commit(other, member, 9)
+		other.kill()
+
+		for range 3 {
+			if w.tryOver(first, held, member, 5) == nil {
+				w.Fatal("the late offset was stored")
+			}
+		}
+		w.expect(first, 9)
+		w.expectOutcome(w.try(first, member, 10), nil)
+	})
+}
