@@ -134,7 +134,7 @@ func (c *conn) answerUnauthenticated(ctx context.Context, talk *sasl, frame []by
 			return nil
 		}
 	case kmsg.SASLHandshake:
-		resp, err = c.handshake(talk, r)
+		resp, err = c.handshake(ctx, talk, r)
 	case kmsg.SASLAuthenticate:
 		resp, err = c.authenticate(ctx, talk, r)
 	default:

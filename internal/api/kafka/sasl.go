@@ -6,7 +6,8 @@ package kafka
 //     password against the user's SCRAM credential.
 //   - A connection logs in once. It has no lifetime, but ends with its credential.
 //   - A broker that cannot check a password closes the connection without a reply,
-//     because clients take any refusal as final. Some are kept waiting first (conn_unsure.go).
+//     because clients take any refusal as final. It does so at SaslHandshake, since some take a later close
+//     for a wrong password too. Others are kept waiting first (conn_unsure.go).
 
 import (
 	"context"
@@ -35,7 +36,7 @@ type sasl struct {
 	putOff  sync.Once
 }
 
-func (c *conn) handshake(talk *sasl, r *request) (kmsg.Response, error) {
+func (c *conn) handshake(ctx context.Context, talk *sasl, r *request) (kmsg.Response, error) {
 	req, err := r.decode()
 	if err != nil {
 		return nil, err
@@ -46,9 +47,12 @@ func (c *conn) handshake(talk *sasl, r *request) (kmsg.Response, error) {
 		return resp, fmt.Errorf("%w: a second SaslHandshake", dropUnauthenticated)
 	}
 	asked := req.(*kmsg.SASLHandshakeRequest).Mechanism
+	prepare := c.server.cfg.Users.PrepareLogin
 	for _, m := range access.Mechanisms {
 		if resp.SupportedMechanisms = append(resp.SupportedMechanisms, m.String()); asked == m.String() {
-			talk.step = c.server.cfg.Users.Exchange(m, c.socket.RemoteAddr().String()).Step
+			exchange := c.server.cfg.Users.Exchange(m, c.socket.RemoteAddr().String())
+			talk.step = exchange.Step
+			prepare = exchange.Prepare
 		}
 	}
 	if resp.SupportedMechanisms = append(resp.SupportedMechanisms, plainMechanism); asked == plainMechanism {
@@ -57,6 +61,9 @@ func (c *conn) handshake(talk *sasl, r *request) (kmsg.Response, error) {
 	if talk.bare = r.version == 0; talk.step == nil {
 		resp.ErrorCode = kerr.UnsupportedSaslMechanism.Code
 		return resp, fmt.Errorf("%w: an unknown SASL mechanism", dropUnauthenticated)
+	}
+	if err := prepare(ctx); err != nil && !c.keepsWaiting(err) {
+		return nil, dropUnsure
 	}
 	return resp, nil
 }

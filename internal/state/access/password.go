@@ -69,15 +69,28 @@ func (r *Registry) Login(ctx context.Context, user, password, remote string) (*S
 	}
 	c := r.Current().passwordCredential(user)
 	if !r.passwords.remembers(user, c, password) || r.Ready() != nil {
-		if !r.confirm(ctx) {
+		confirmed := r.confirm(ctx)
+		if !confirmed && r.Ready() != nil {
 			return r.conclude(remote, nil, ErrStale)
 		}
 		c = r.Current().passwordCredential(user)
 		if err := r.passwords.check(ctx, user, c, password); err != nil {
+			if !confirmed {
+				err = ErrStale // the lease is enough to admit somebody, but not to refuse
+			}
 			return r.conclude(remote, nil, err)
 		}
 	}
 	return r.conclude(remote, r.session(user, c, remote), nil)
+}
+
+// PrepareLogin fails with ErrStale if Login would, whatever the password.
+func (r *Registry) PrepareLogin(ctx context.Context) error {
+	if r.Ready() != nil && !r.confirm(ctx) {
+		_, err := r.conclude("", nil, ErrStale)
+		return err
+	}
+	return nil
 }
 
 // confirm comes before any refusal. Clients give up for good when they are

@@ -19,6 +19,7 @@ type Exchange struct {
 	credential   Credential
 	// These are the first message of each side.
 	greeting, challenge string
+	prepared            bool
 }
 
 // Exchange begins a login from remote, an "ip:port".
@@ -37,6 +38,24 @@ func (r *Registry) Exchange(m Mechanism, remote string) *Exchange {
 	})
 	e.conversation = server.NewConversation()
 	return e
+}
+
+// Prepare does the part of the first Step that needs the catalog, so that a caller can give up before the client has begun.
+func (e *Exchange) Prepare(ctx context.Context) error {
+	err := e.prepare(ctx)
+	if err != nil {
+		_, err = e.registry.conclude(e.remote, nil, err)
+	}
+	return err
+}
+
+func (e *Exchange) prepare(ctx context.Context) error {
+	// The salt goes out before anything is proved, so it must be the newest.
+	e.prepared = e.prepared || e.registry.confirm(ctx)
+	if !e.prepared {
+		return ErrStale
+	}
+	return nil
 }
 
 // Step answers the client's next message. The last step also gives the Session.
@@ -59,9 +78,8 @@ func (e *Exchange) Step(ctx context.Context, message []byte) (reply []byte, s *S
 }
 
 func (e *Exchange) greet(ctx context.Context, greeting string) error {
-	// The salt goes out before anything is proved, so it must be the newest.
-	if !e.registry.confirm(ctx) {
-		return ErrStale
+	if err := e.prepare(ctx); err != nil {
+		return err
 	}
 	talk := e.conversation
 	challenge, err := talk.Step(greeting)
