@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/fair"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -54,6 +55,7 @@ type Config struct {
 	Schemas    *schema.Registry
 	Reader     *read.Reader
 	CatalogLog CatalogLog
+	Limits     *limit.Guard
 	Now        func() time.Time // only dates receipts
 }
 
