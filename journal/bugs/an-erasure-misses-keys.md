@@ -10,5 +10,6 @@ A byte order mark became part of a password, and a script of SQL with CR line en
 [The decision](../erasure-is-exact.md) has what was not chosen.
 
 **Cost.** Orders, records and receipts have version 2. A scheduled job needs `--allow-unmatched`. Each step of a search reads the registry and the table's layout, and decodes keys that have a schema or are JSON.
+Once, on four cores, 300,000 events took 0.12 s with plain keys, and 3.0 s with Connect's.
 
 **Tests.** `TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft`, `TestAllEncodingsOfAKeyHaveOneValueAndNoOtherKeyHasIt` and `TestAFileIsReadAsAnyProgramSavesItAndNoLineIsTrimmed`.

@@ -81,10 +81,13 @@ func TestAnErasuresConditionTakesExactMatchesAndCountsWhatItCannotJudge(t *testi
 	}
 
 	// Whether or not the column takes it, a value in another letter case is not passed over.
-	send(`{"Buyer":{"Email":"ana"}}`)
+	send(`{"Buyer":{"Email":"ana"}}`, `{"buyer":{"email":"ana","email":"bo"}}`)
 	selected, err := s.Select(t.Context(), "orders", "buyer.email = 'ana'")
 	if !selected.Sure.Has(0, 8) && !selected.Unsure.Has(0, 8) {
 		t.Errorf("the other case is in neither of %+v (%v)", selected, err)
+	}
+	if !selected.Unsure.Has(0, 9) {
+		t.Errorf("a member that occurs twice is not counted in %+v", selected)
 	}
 }
 
@@ -145,6 +148,7 @@ func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
 	expect(true, dry("--offset", "0:9", "--whole-keys"), "Found 1 event", "The empty key is nobody's")
 	expect(false, dry("--key", "bo", "--allow-unmatched"), "Found 1 event", "2 (0:7 0:8)")
 	expect(false, dry("--keys-from", list, "--allow-unmatched"), "Found 1 event", "line 3 of "+list+", and it begins or ends with a space")
+	expect(false, dry("--key", "ana,2027-01-10", "--allow-unmatched"), "a row of several columns")
 	expect(false, []string{"--keys-from", "-"}, "no question can be answered")
 	expect(false, []string{"--where", "buyer.email = 'nobody'", "--yes"}, "nothing was erased")
 	expect(false, []string{"--key", "nobody", "--yes"}, "nothing was erased", "--allow-unmatched")

@@ -33,7 +33,9 @@ func TestASlowBodyHoldsNoTurnAndOneUserGetsHalfOfThem(t *testing.T) {
 		}))
 		var requests sync.WaitGroup
 		ask := func(body io.Reader) {
-			requests.Go(func() { routes.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/orders", body)) })
+			requests.Go(func() {
+				routes.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/orders", body))
+			})
 			synctest.Wait()
 		}
 		slow, sender := io.Pipe()

@@ -3,6 +3,9 @@ package erase
 // What a search could not settle: how it is counted for the receipt, and shown.
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -40,7 +43,12 @@ func (f *Found) misspellingOf(number int) string {
 	if f.wish.AsBytes {
 		return ""
 	}
-	return misspelling(f.wish.Keys[number-1])
+	key := f.wish.Keys[number-1]
+	// A key may have a comma, so that counts only if no key of the list has matched.
+	if f.Events == 0 && bytes.ContainsAny(key, ",;") && !json.Valid(key) {
+		return cmp.Or(misspelling(key), "it looks like a row of several columns")
+	}
+	return misspelling(key)
 }
 
 // Shortfall returns an error if an erasure may leave events that its user meant.

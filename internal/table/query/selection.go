@@ -33,6 +33,16 @@ func (f field) sql() string {
 	return text
 }
 
+// mayBeHidden returns the condition under which a value that is kept whole may have more for f than its cell.
+// Of a member that occurs twice, the cell has the last.
+func (f field) mayBeHidden() string {
+	reasons := []string{f.sql() + " IS NULL"}
+	for _, name := range f.path {
+		reasons = append(reasons, "len(string_split(_kafka_value::VARCHAR, encode("+literal(`"`+name+`"`)+")::VARCHAR)) > 2")
+	}
+	return strings.Join(reasons, " OR ")
+}
+
 // A term is the alternatives of the condition that read the same fields. One that holds exactly is enough.
 type term struct {
 	texts  []string
@@ -124,7 +134,7 @@ func (s *selector) statement(condition string) string {
 		list = append(list, "("+strings.Join(t.texts, " OR ")+")::BOOLEAN")
 	}
 	for _, f := range s.fields {
-		list = append(list, f.sql()+" IS NULL", s.casts.mayRound(f.sql(), f.Column))
+		list = append(list, f.mayBeHidden(), s.casts.mayRound(f.sql(), f.Column))
 	}
 	for i := range list {
 		list[i] = fmt.Sprintf("(%s) AS _kafka_%d", list[i], i)
