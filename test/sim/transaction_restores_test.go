@@ -219,3 +219,17 @@ func TestARestoreFromAFileGivesOutNoOffsetOfAFileWithoutRows(t *testing.T) {
 		w.wantEverywhere(t, "d")
 	})
 }
+
+// The order ends in the middle of a block.
+func TestARestoreBesideAnErasureKeepsTheRestOfItsBlock(t *testing.T) {
+	withClerk(t, time.Minute, uncompacted, func(c *clerk) {
+		c.compactors()[0].process().kill()
+		c.write("a=1 P=1 b=1 c=1")
+		c.order()
+		c.write("d=1")
+		_, accept := c.restoreReadOnly(c.t)
+		c.expect("0:a=1 2:b=1 3:c=1 4:d=1")
+		accept()
+		c.expect("0:a=1 2:b=1 3:c=1 4:d=1")
+	})
+}

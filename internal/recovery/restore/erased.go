@@ -7,8 +7,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -78,18 +80,36 @@ func (b *builder) orderedEnds(t *table, ends index.Offsets) index.Offsets {
 	return ends
 }
 
-// spareOpenTransactions keeps an order from advancing a table past one, which would give its events up.
+// alignOrderedEnds has an order advance a table only as a fold would: by whole entries, since a lane cannot
+// go on from the middle of one, and not into an entry with an open transaction, whose events it would give up.
 // No erasure is hidden before the table has passed its offsets, so compactors can carry out the rest.
-func (b *builder) spareOpenTransactions(context.Context) error {
-	if b.ledger.isBehind || len(b.orders) == 0 {
-		return nil
-	}
-	for s := range b.unfoldedSpans() {
-		if t := s.table; s.First < t.filed.At(s.partition) && b.ledger.Fate(s.Ticket) == lane.Undecided {
-			t.filed[s.partition] = s.First
+func (b *builder) alignOrderedEnds(context.Context) error {
+	for _, t := range b.tables {
+		if !b.mayReviveErased(t) {
+			continue
+		}
+		for _, share := range t.Shares() {
+			for partition, slot := range share.Partitions() {
+				t.filed[partition] = b.alignedEnd(b.lanes[share.Lane], slot, t.filed[partition])
+			}
 		}
 	}
 	return nil
+}
+
+func (b *builder) alignedEnd(l *laneTail, slot lane.Slot, end record.Offset) record.Offset {
+	isOpen := func(s lane.Span) bool { return !b.ledger.isBehind && b.ledger.Fate(s.Ticket) == lane.Undecided }
+	aligned, firstOpen := end, record.Offset(math.MaxInt64)
+	for _, e := range l.entries {
+		run := e.Runs[slot]
+		if run.First < end && end < run.End {
+			aligned = run.End
+		}
+		if run.End > l.Ends[slot] && slices.ContainsFunc(e.SpansOf(slot), isOpen) {
+			firstOpen = min(firstOpen, run.First)
+		}
+	}
+	return min(aligned, firstOpen)
 }
 
 func (b *builder) sayErasures(p *page) {
