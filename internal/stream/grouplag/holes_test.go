@@ -1,10 +1,12 @@
 package grouplag
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestLagInTimeIsThatOfTheFirstEventAfterAnyHoles(t *testing.T) {
@@ -32,4 +34,20 @@ func TestLagInTimeIsThatOfTheFirstEventAfterAnyHoles(t *testing.T) {
 			expect(30, 60)
 		})
 	}
+}
+
+func TestHolesThatHaveExpiredAreNotCountedAsUnreadEvents(t *testing.T) {
+	var verdict error
+	simulate(t, 1, func(w *world) {
+		orders := w.filled("orders", 1)
+		w.Skip(orders, 2, hole.LostCatalog)
+		w.commit("g", orders, 1)
+		w.Propose(orders)
+		w.Commit(orders)
+		w.raiseStart(orders)
+		if d := w.describe("g"); d.Expired > 0 {
+			verdict = fmt.Errorf("a group that has read every event is said to have lost %d", d.Expired)
+		}
+	})
+	knownbug.Shows(t, verdict)
 }
