@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 const (
@@ -97,6 +99,11 @@ func (v *Vandal) repair(ctx context.Context, acceptLoss bool) (*outcome, error) 
 	if err := json.Unmarshal(line, found); err != nil {
 		return nil, err
 	}
+	for _, l := range found.LostProducers {
+		if !v.hasDamagedProducersOf(ctx, l.Object) {
+			v.config.Violate(ExactLoss, "a repair calls the producers in %s lost, which the run did not damage", l.Object)
+		}
+	}
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -110,12 +117,31 @@ func (v *Vandal) repair(ctx context.Context, acceptLoss bool) (*outcome, error) 
 			v.losses.accepted = append(v.losses.accepted, l)
 		}
 	}
-	for _, l := range found.LostProducers {
-		if target := v.objects[l.Object]; target == nil || target.original == nil {
-			v.config.Violate(ExactLoss, "a repair calls the producers in %s lost, which the run did not damage", l.Object)
-		}
-	}
 	return found, nil
+}
+
+// hasDamagedProducersOf reports whether the run has damaged an object, or all that is left of it.
+// Of a segment that has been swept, that is the trailer which the sweep has saved. A repair still names the segment.
+func (v *Vandal) hasDamagedProducersOf(ctx context.Context, name string) bool {
+	if v.hasDamaged(name) {
+		return true
+	}
+	pointer := lane.Pointer{Trailer: lane.Extent{Object: name}}
+	if KindOf(name) != Segment || !v.hasDamaged(pointer.Saved()) {
+		return false
+	}
+	// Other faults may have stopped the store. Only an answer shows that the segment is still there.
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := v.config.Store.Get(ctx, name, objstore.Range{Length: 1})
+	return err != nil
+}
+
+func (v *Vandal) hasDamaged(name string) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	target := v.objects[name]
+	return target != nil && target.original != nil
 }
 
 func (v *Vandal) setRepairing(since time.Time) {

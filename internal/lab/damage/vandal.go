@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/state/copies"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -234,7 +235,11 @@ func (v *Vandal) choose() string {
 // while, or when traffic ends.
 func (v *Vandal) strike(traffic context.Context, name string) {
 	ctx := context.WithoutCancel(traffic)
-	target, wait := v.spoilObject(ctx, name, harms)
+	choices := harms
+	if KindOf(name) == Segment && v.isOfLastCommit(ctx, name) {
+		choices = harmsThatKeepTheName
+	}
+	target, wait := v.spoilObject(ctx, name, choices)
 	if target != nil && target.kind == Segment && target.forGood {
 		v.loseCopies(ctx, name)
 	}
@@ -242,6 +247,29 @@ func (v *Vandal) strike(traffic context.Context, name string) {
 		sleep(traffic, wait)
 		_ = v.putBack(ctx, name) // or else it is done after a repair
 	}
+}
+
+// isOfLastCommit reports whether a segment may be among those of the catalog's newest claims. A bucket without its name
+// looks like one that was rolled back. If no node runs then, none starts until an operator acts, which has a test of its own.
+func (v *Vandal) isOfLastCommit(ctx context.Context, name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	view, err := v.config.Catalog.Read(ctx, catalog.Latest, catalog.Prefix(lane.BandPrefix))
+	if err != nil {
+		return true
+	}
+	var own, newest catalog.Revision
+	for _, item := range view.Ranges[0] {
+		entry, err := lane.DecodeBandEntry(item.Value)
+		if err != nil || entry.Kind != lane.KindClaim {
+			continue
+		}
+		newest = max(newest, item.Revision)
+		if entry.Object() == name {
+			own = max(own, item.Revision)
+		}
+	}
+	return own > 0 && own == newest
 }
 
 // loseCopies removes the other copies of a segment for good. With one left, no event would be lost.
