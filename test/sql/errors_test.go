@@ -40,6 +40,7 @@ func TestSQLSaysHowManyRowsHaveAStrayValue(t *testing.T) {
 
 	expect("SELECT sum(total) FROM tables.fares", "in fares, 1 row has"+cause)
 	expect("SELECT sum(total) FROM live.fares", "in fares, 2 rows have"+cause)
+	expect("PIVOT tables.fares ON _kafka_partition IN (0) USING sum(total) GROUP BY _kafka_key", "in fares, 1 row has"+cause)
 	expect("SELECT count(*), max(_kafka_offset) FROM fares")
 	expect("SELECT sum(total) FROM fares WHERE _kafka_error IS NULL")
 	for name, want := range map[string]int64{"tables.fares": 1, "live.fares": 2} {

@@ -66,6 +66,11 @@ func noteAllows(f *shred.Field, declared *shred.Field, guessed map[int]bool) {
 // onlyNumbers returns the long columns for which every schema that fills them allows numbers, and nothing else.
 func onlyNumbers(l shred.Layout) map[int]bool {
 	numbers, others := map[int]bool{}, map[int]bool{}
+	if l.Inferred != nil {
+		l.Inferred.Each(func(f *shred.Field) {
+			numbers[f.Column] = f.Kind == column.Long && slices.Contains(l.Inexact, f.Column)
+		})
+	}
 	for _, p := range l.Plans {
 		p.Root.Each(func(f *shred.Field) {
 			switch f.Allows {

@@ -240,9 +240,16 @@ func (r *relater) isTextFor(newest donor, g *group, holder int) bool {
 		return s.stored.Value()
 	}
 	f := inText(newest)
-	isGuess := newest.plan == shred.InferredPlan || f.Adopted || f.Allows == column.String
-	if isGuess || f.Kind == column.String {
+	// Protobuf's decoders take the last element of a list for a single field, and never its JSON.
+	isListOfIt := func(s donor) bool { return s.family == newest.family && inText(s).Kind == column.List }
+	if r.languageOf(newest.plan) == shred.Protobuf && f.Kind == column.String && slices.ContainsFunc(g.donors, isListOfIt) {
+		return true
+	}
+	if f.Kind == column.String || f.Allows == column.String {
 		return false
+	}
+	if isGuess := newest.plan == shred.InferredPlan || f.Adopted; isGuess {
+		return r.rounded[f.Column] && !shred.IsIDName(g.name)
 	}
 	if shred.IsTime(f.Kind) {
 		return true
@@ -357,10 +364,23 @@ func (r *relater) mixOf(g *group, present int) mix {
 		m.sorts = slices.DeleteFunc(m.sorts, func(s *sort) bool { return s.form == formNull })
 	}
 	// A column that was made for drifting values can meet others that it has no place for.
-	if present != 0 && !slices.Contains(g.columns, present) && !slices.Contains(outgrown, present) && len(r.drifted) > 0 {
+	isWorthALong := wantsIntegers && r.hasOnlyRounded(g)
+	if present != 0 && !slices.Contains(g.columns, present) && !slices.Contains(outgrown, present) && len(r.drifted) > 0 && !isWorthALong {
 		m.sorts = append(m.sorts, r.sortOf(nil, r.tree.Node(present)))
 	}
 	return m
+}
+
+// hasOnlyRounded reports whether g was inferred as a double that would round an integer, and no long has been tried for it.
+func (r *relater) hasOnlyRounded(g *group) bool {
+	isRounded := func(id int) bool {
+		leaf := shred.Innermost(*r.tree.Node(id).Column)
+		return r.rounded[leaf.ID] && leaf.Kind == column.Double
+	}
+	isItsLong := func(n *column.Node) bool {
+		return r.wasMadeFor(g, n.ID) && shred.Innermost(*n.Column).Kind == column.Long
+	}
+	return slices.ContainsFunc(g.columns, isRounded) && !slices.ContainsFunc(g.parent.Children, isItsLong)
 }
 
 // wasMadeFor reports whether an earlier Relate has added a column to take g's name.

@@ -281,6 +281,7 @@ type relater struct {
 	paths   map[string]bool                        // as in a binder
 	drifted map[int]bool
 	numbers map[int]bool // see onlyNumbers
+	rounded map[int]bool // the layout's Inexact
 
 	origins  []shred.Origins // by plan
 	members  *shred.JSONMembers
@@ -313,7 +314,7 @@ type relater struct {
 func newRelater(old, l shred.Layout, tree *column.Tree, schemas map[int]shred.Schema) *relater {
 	r := &relater{
 		old: old, tree: tree, schemas: schemas, history: newHistory(l, slices.Collect(maps.Values(schemas))),
-		bound: map[shred.JSONMember]shred.NameBinding{}, paths: map[string]bool{}, drifted: shred.SetOf(l.Drifted), numbers: onlyNumbers(l),
+		bound: map[shred.JSONMember]shred.NameBinding{}, paths: map[string]bool{}, drifted: shred.SetOf(l.Drifted), numbers: onlyNumbers(l), rounded: shred.SetOf(l.Inexact),
 		unbranched: map[int]bool{}, lastJSON: shred.InferredPlan, families: map[shred.Type]map[int]bool{}, lowered: map[int][]occurrence{},
 		bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes, charged: map[int]bool{},
 		protobufSchemas: protobufHistory(schemas),

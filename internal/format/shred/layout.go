@@ -86,6 +86,8 @@ type Layout struct {
 
 	// Drifted are the columns whose names have moved on, because of a value that they cannot hold: see outgrow.go.
 	Drifted []int `json:"drifted,omitempty"`
+	// Inexact are those of them that were inferred for numbers, and have met another number.
+	Inexact []int `json:"inexact,omitempty"`
 
 	// Unbound are the columns whose names some JSON has had as a member, though no plan for JSON fills them: see namesakes.go.
 	Unbound []int `json:"unbound,omitempty"`

@@ -13,6 +13,7 @@ import (
 // goes for a type beside an alternative that takes anything, as in anyOf: [integer, {}].
 // It goes for a map whose field is an object now, or the reverse.
 // And it goes for an id, which nobody adds up: its name moves to text at the first value that its number cannot be.
+// An inferred long that meets a fraction gives its name to a double.
 // Any other number that only text can hold is withheld: see isTextForOtherType.
 //
 // Giving the name to the schema's type at once is simpler. But that would round the ids in a long
@@ -86,7 +87,22 @@ func (s *Shredder) noteOutgrown(f *field, value []byte) {
 	isDeclaredNumber := !isGuessed && f.Allows != column.Long
 	if s.isReshaped || wouldRound && (f.isID() || isDeclaredNumber) || isGuessed && s.guessedIDs[f.Column] || hasFraction || f.allows(value) {
 		s.sighted.addOutgrown(f.node.ID)
+		return
 	}
+	// A number has a meaning among numbers, so it is no stray.
+	if isGuessed && IsNumber(f.Kind) && isFiniteNumber(value) && s.sighted != nil {
+		s.sighted.addOutgrown(f.node.ID)
+		s.sighted.inexact = SortedSet(append(s.sighted.inexact, f.node.ID))
+	}
+}
+
+func isFiniteNumber(value []byte) bool {
+	var n number
+	if !n.scan(value) {
+		return false
+	}
+	_, _, _, fits := n.double()
+	return fits
 }
 
 // isReshapedAs reports whether f has a map where its echo has an object, or the reverse.
@@ -131,6 +147,7 @@ func (l Layout) Outgrow(v *Survey) Layout {
 			l.Related = relateAgain
 		}
 	}
+	l.Inexact = SortedSet(slices.Concat(l.Inexact, v.inexact))
 	if unbound := SortedSet(slices.Concat(l.Unbound, v.unbound)); len(unbound) > len(l.Unbound) {
 		l.Unbound = unbound
 		l.Related = relateAgain

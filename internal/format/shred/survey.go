@@ -63,6 +63,7 @@ type Survey struct {
 	mayReorder      bool
 
 	outgrown map[int]bool // by the id of a column: see outgrow.go
+	inexact  []int
 	// See namesakes.go.
 	unbound, contested []int
 	respelled          bool

@@ -69,3 +69,17 @@ func TestABitThatMovesANestedNullAfterItsRowWasSummedFailsTheFile(t *testing.T) 
 		t.Errorf("a payer that is null has become a struct, and the file ends with %v", err)
 	}
 }
+
+func TestANumberThatAnInferredColumnCannotHoldMovesItsNameOrTakesItAway(t *testing.T) {
+	const wide = `{"n":9007199254740993}`
+	newNamedTable(t).fold(`{"n":1.5}`).fold(wide).want("n", "unavailable").
+		backfill().want("n", "unavailable").want("n_string", "string: 1.5 9007199254740993").want("n_double", "double: 1.5 null")
+	newNamedTable(t).fold(`{"n":[1.5]}`).fold(`{"n":[9007199254740993]}`).backfill().want("n", "unavailable")
+	newNamedTable(t).fold(`{"n":1800000000000}`).fold(`{"n":2.5}`, `{"n":"n/a"}`).want("n", "unavailable").
+		backfill().want("n", "double: 1.8e+12 2.5 null!").
+		fold(wide).backfill().want("n", "unavailable")
+	newNamedTable(t).fold(wide).fold(`{"n":2.5}`).backfill().want("n", "unavailable")
+	newNamedTable(t).fold(`{"n":1}`).fold(wide).register(jsonField("n", `{"type":"integer"}`)).backfill().want("n", "long: 1 9.007199254740992e+15")
+	newNamedTable(t).fold(`{"n":1.5}`).fold(wide).register(jsonField("n", `{"type":"integer"}`)).backfill().want("n", "unavailable")
+	newNamedTable(t).fold(`{"n":1.5}`).fold(`{"n":1e999}`, `{"n":"12,50"}`).want("n", "double: 1.5 null! null!")
+}

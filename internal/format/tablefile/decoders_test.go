@@ -309,3 +309,9 @@ func TestASymbolStaysInItsBranchThoughTheUnionNowHasAStringInstead(t *testing.T)
 		register(avroField("n", `["long","string"]`)).fold("\x02\x02\x02b").backfill().
 		want("n.E", "string: A null").want("n.string", "string: null b")
 }
+
+func TestAProtobufListThatBecomesOneStringIsNotShownAsJSON(t *testing.T) {
+	newNamedTable(t, protobufVersion("repeated string a = 1;")).fold("\x01\x00\x0a\x01p\x0a\x01q").
+		register(protobufVersion("string a = 1;")).fold("\x02\x00\x0a\x01x").
+		backfill().want("a", "unavailable").want("a_list", "list: p,q null")
+}

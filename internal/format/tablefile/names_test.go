@@ -333,7 +333,7 @@ func TestJSONOfAnotherTypeIsReadAsItsColumnsIfItCanBe(t *testing.T) {
 	newNamedTable(t).fold(`{"id":17,"total":10,"city":"Oslo","paid":true}`).
 		fold(`{"id":"17","total":"10.00","city":7.50,"paid":"false"}`, `{"id": "-1.0", "total": "1e1", "city": {"a": [1]}}`).
 		want("id", "long: 17 17 -1").want("total", "double: 10 10 10").want("city", `string: Oslo 7.50 {"a": [1]}`).want("paid", "boolean: 1 0 null")
-	newNamedTable(t).fold(`{"at":1700000000000}`).fold(`{"at":"A-18"}`, `{"at":"007"}`, `{"at":""}`, `{"at":"1 "}`, `{"at":1.5}`).
+	newNamedTable(t).fold(`{"at":1700000000000}`).fold(`{"at":"A-18"}`, `{"at":"007"}`, `{"at":""}`, `{"at":"1 "}`, `{"at":true}`).
 		want("at", "long: 1.7e+12 null! null! null! null! null!")
 }
 

@@ -81,11 +81,11 @@ func TestALargeIntegerKeepsItsValueWhenItsFieldBecomesANumber(t *testing.T) {
 		register(jsonField("id", `{"type":"number"}`)).fold(`{"id":1.5}`).backfill()
 	x.want("id", "string: 1152921504606846977 1152921504606846978 1.5")
 
-	// Any other field is no text. A valid value makes its name unavailable, and a stray one is an error of its row.
+	// Any other field is no text. A number that it cannot hold makes its name unavailable.
 	const large = `{"n":1152921504606846977}`
 	newNamedTable(t, jsonField("n", `{"type":"number"}`)).fold(`{"n":1.5}`).fold(large).backfill().
 		want("n", "unavailable").wantReason("n", "look for its values in n_string").want("n_string", "string: 1.5 1152921504606846977")
-	newNamedTable(t).fold(`{"n":1.5}`).fold(large).backfill().want("n", "double: 1.5 null!")
+	newNamedTable(t).fold(`{"n":1.5}`).fold(large).backfill().want("n", "unavailable")
 	newNamedTable(t).fold(`{"n":1.5}`).register(avroField("n", `"long"`)).fold("\x01\x06", "\x01\x82\x80\x80\x80\x80\x80\x80\x80\x20").
 		backfill().want("n", "unavailable").want("n_string", "string: 1.5 3 1152921504606846977")
 }
