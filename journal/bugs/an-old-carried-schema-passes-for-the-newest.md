@@ -6,12 +6,13 @@
 
 **Cause.** Schemas that values carry were ranked in the order in which folds first met them. A fold goes by partition, and a schema that came back kept its old place.
 
-**Fix.** Each such plan has the moment of an event that carried it: its commit time, and then its timestamp. A fold stores new moments only if another schema is the newest by them.
+**Fix.** Each such plan has the moment of an event that carried it. Commit times alone were tried first, and were wrong for five of six real tables, since one producer's requests overtake each other.
+So within five minutes the envelope's LSN or time counts first, and then the event's timestamp. A fold stores new moments only if another schema is the newest by them.
 A schema that has come back four times is in use beside others, and counts as one of the newest for good, so two producers cannot change the layout at every fold.
 
 **Not chosen.** Withholding every name that has been both text and a number, which needs no order, and breaks the promise that any type may become a string.
 Letting backfills order the plans: they meet old files last, and names would swing meanwhile.
 
-**Cost.** A look-up for each such event, and up to five more layouts for each schema, each of which has its fold written twice. A table from before keeps its order until its next event.
+**Cost.** A look-up and a search of its last kilobyte for each such event, and up to five more layouts for each schema, each of which has its fold written twice. A table from before keeps its order until its next event.
 
 **Test.** `TestTheNewestCarriedSchemaIsThatOfTheLatestEvent`.

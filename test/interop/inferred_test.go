@@ -93,6 +93,11 @@ func nameContested(t *testing.T, row map[string]any) {
 		row[name] = row[shownAs]
 		delete(row, shownAs)
 	}
+	// Only text holds all of n's numbers. While that is backfilled, it has another name.
+	if text, isShown := row["n_string"]; isShown {
+		row["n"] = text
+		delete(row, "n_string")
+	}
 }
 
 // A jsonSet is JSON that others wrote, in a topic of its own. An event's key is its index.

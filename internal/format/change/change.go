@@ -20,7 +20,7 @@ const (
 	Writes Op = iota
 	// Deletes is for a tombstone too. One follows Debezium's delete unless that is switched off, but perhaps only in the next commit.
 	Deletes
-	// Truncates ends all earlier rows of its Origin's table.
+	// Truncates ends all earlier rows of its Origin's table. It has no key.
 	Truncates
 )
 
@@ -73,9 +73,10 @@ func (r *Reader) OpOf(e *tablefile.Event) Op {
 	switch {
 	case !found.isEnvelope() || found.hasRow():
 		return Writes
-	case found.Op == "d":
+	// An application's own events may well have an op and a source, so these ask for more.
+	case found.Op == "d" && (found.After != nil || found.Before != nil && found.origin().Table != ""):
 		return Deletes
-	case found.Op == "t":
+	case found.Op == "t" && e.Key == nil && found.origin().Table != "":
 		return Truncates
 	}
 	return Writes
@@ -104,12 +105,16 @@ func (r *Reader) OriginOf(e *tablefile.Event) Origin {
 	if !found.isEnvelope() {
 		return Origin{}
 	}
+	return found.origin()
+}
+
+func (e *envelope) origin() Origin {
 	var source struct {
 		DB, Schema, Table, File string
 		LSN, Pos                int64
 	}
-	_ = json.Unmarshal(found.Source, &source) // a connector may give these names other types, and they then stay zero
-	o := Origin{LSN: source.LSN, Nanos: cmp.Or(found.Nanos, found.Micros*1e3, found.Millis*1e6), File: source.File, Pos: source.Pos}
+	_ = json.Unmarshal(e.Source, &source) // a connector may give these names other types, and they then stay zero
+	o := Origin{LSN: source.LSN, Nanos: cmp.Or(e.Nanos, e.Micros*1e3, e.Millis*1e6), File: source.File, Pos: source.Pos}
 	if source.Table != "" {
 		o.Table = source.DB + "." + source.Schema + "." + source.Table
 	}
@@ -119,6 +124,7 @@ func (r *Reader) OriginOf(e *tablefile.Event) Origin {
 // An envelope is as much of Debezium's as is needed.
 type envelope struct {
 	Op      string          `json:"op"`
+	Before  json.RawMessage `json:"before"`
 	After   json.RawMessage `json:"after"`
 	Source  json.RawMessage `json:"source"`
 	Millis  int64           `json:"ts_ms"`

@@ -36,14 +36,16 @@ func TestOnlyTombstonesAndDebeziumsOwnJSONRemoveRows(t *testing.T) {
 		frame(7) + deletion:                        Deletes,
 		"\xef\xbb\xbf" + deletion:                  Deletes,
 		"{\"before\": {\"x\": NaN}, \"after\": null, \"source\": {}, \"op\"\n: \"d\"}": Deletes,
-		`{"source":{},"op":"\u0064","ts_ms":"now"}`:                                    Deletes,
-		`{"before":null,"after":null,"source":{},"op":"t"}`:                            Truncates,
+		`{"before":{},"source":{"table":"t"},"op":"\u0064","ts_ms":"now"}`:             Deletes,
+		`{"before":null,"after":null,"source":{"table":"t"},"op":"t"}`:                 Truncates,
 
-		``:                                       Writes,
-		`{"op":"d"}`:                             Writes,
-		`{"op":"t"}`:                             Writes,
-		`{"op":"d","after":null,"source":"web"}`: Writes,
-		`{"op":"d","after":{},"source":{}}`:      Writes,
+		``:                                          Writes,
+		`{"op":"d"}`:                                Writes,
+		`{"op":"t","source":{"account":3}}`:         Writes,
+		`{"op":"d","source":{"account":3}}`:         Writes,
+		`{"op":"t"}`:                                Writes,
+		`{"op":"d","after":null,"source":"web"}`:    Writes,
+		`{"op":"d","after":{},"source":{}}`:         Writes,
 		`{"after":{"op":"d"},"source":{},"op":"u"}`: Writes,
 		`{"op":"u","payload":` + deletion + `}`:     Writes,
 		`"op":"d"`:                                  Writes,
@@ -52,6 +54,10 @@ func TestOnlyTombstonesAndDebeziumsOwnJSONRemoveRows(t *testing.T) {
 		if got := reader.OpOf(eventOf(value)); got != want {
 			t.Errorf("%q is %v; want %v", value, got, want)
 		}
+	}
+	keyed := eventOf(`{"source":{"table":"t"},"op":"t"}`)
+	if keyed.Key = []byte("k"); reader.OpOf(keyed) != Writes {
+		t.Error("an event with a key truncates")
 	}
 	if reader.OpOf(new(tablefile.Event)) != Deletes {
 		t.Error("a tombstone deletes nothing")
@@ -150,6 +156,18 @@ func TestAPlaceholderIsKnownInEachType(t *testing.T) {
 				t.Errorf("%s: want %v", value, want)
 			}
 		}
+	}
+}
+
+func TestAPlaceholderIsKnownAmongAvrosDates(t *testing.T) {
+	layout := layoutOf(t, shred.Schema{ID: 1, Type: shred.Avro, Text: `{"type":"record","name":"R","fields":[
+		{"name":"days","type":{"type":"array","items":["null",{"type":"int","logicalType":"date"}]}}]}`})
+	value := binary.AppendVarint([]byte(frame(1)), int64(len(Placeholder)))
+	for _, c := range Placeholder {
+		value = binary.AppendVarint(append(value, 2), int64(c))
+	}
+	if !NewReader(layout, nil).HasPlaceholder(eventOf(string(value) + "\x00")) {
+		t.Error("it is taken for days of 1970")
 	}
 }
 

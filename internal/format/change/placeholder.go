@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 )
@@ -27,11 +28,12 @@ var signs, spellings = placeholders()
 func placeholders() (signs [][]byte, spellings []string) {
 	inBase64 := base64.StdEncoding.EncodeToString([]byte(Placeholder))
 
-	// An array of integers has one for each of its bytes.
-	var numbers []string
+	// An array of integers or of dates has one for each of its bytes.
+	var numbers, days []string
 	var zigzags []byte
 	for _, c := range []byte(Placeholder) {
 		numbers = append(numbers, strconv.Itoa(int(c)))
+		days = append(days, time.Date(1970, 1, 1+int(c), 0, 0, 0, 0, time.UTC).Format(`"2006-01-02"`))
 		zigzags = binary.AppendVarint(binary.AppendVarint(zigzags, 1), int64(c)) // each is a union's second branch
 	}
 	inDigits := strings.Join(numbers, ",")
@@ -39,7 +41,7 @@ func placeholders() (signs [][]byte, spellings []string) {
 	hstore := `{"` + Placeholder + `":"` + Placeholder + `"}`
 	signs = [][]byte{[]byte(Placeholder), []byte(inBase64), []byte(placeholderUUID), []byte(inDigits), zigzags}
 	spellings = []string{strconv.Quote(Placeholder), strconv.Quote(inBase64), strconv.Quote(placeholderUUID), "[" + inDigits + "]", strconv.Quote(hstore)}
-	return signs, spellings
+	return signs, append(spellings, "["+strings.Join(days, ",")+"]")
 }
 
 // HasPlaceholder reports whether one is the whole of some value in an event's row. The row need not be in an envelope.

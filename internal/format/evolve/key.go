@@ -1,6 +1,7 @@
 package evolve
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/google/uuid"
@@ -62,16 +63,30 @@ func WithKey(l shred.Layout, s shred.Schema, version int, guids ...uuid.UUID) (s
 	if s.Type == shred.Protobuf {
 		key.Parts, key.Partial = partsFor(l, s, *key.Layout)
 	}
+	key.Type = string(s.Type) + " "
+	switch s.Type {
+	case shred.Avro:
+		root := parseDeclarations(s)
+		key.Single = root != nil && root.Declared == nil
+		if root != nil && root.Declared != nil && len(root.Declared.Names) > 0 {
+			key.Type += root.Declared.Names[0]
+		}
+	case shred.JSON:
+		var titled struct{ Title string }
+		_ = json.Unmarshal([]byte(s.Text), &titled) // without a title it stays empty
+		key.Type += titled.Title
+	}
 	if i := slices.IndexFunc(l.Keys, func(k shred.KeySchema) bool { return k.ID == s.ID }); i >= 0 {
+		if had := l.Keys[i]; had.Parts != nil { // it lacked only its Type
+			had.Type = key.Type
+			l.Keys = slices.Replace(slices.Clone(l.Keys), i, i+1, had)
+			return l, nil
+		}
 		l.Keys = slices.Delete(slices.Clone(l.Keys), i, i+1)
 		if len(key.Parts) == 0 { // no row gains
 			l.Keys = append(l.Keys, key)
 			return l, nil
 		}
-	}
-	if s.Type == shred.Avro {
-		root := parseDeclarations(s)
-		key.Single = root != nil && root.Declared == nil
 	}
 
 	if l.KeyColumnID() == 0 {

@@ -261,14 +261,13 @@ func (r *relater) isTextFor(newest donor, g *group, holder int) bool {
 		return false
 	}
 
-	allDecimals, anyFloating, anyOther := true, false, false
+	anyFloating, anyOther := false, false
 	for _, s := range g.donors {
 		other := inText(s)
 		isAlike := other.Kind == f.Kind && (other.Wire == shred.WireUnion) == (f.Wire == shred.WireUnion) || isAnyNumber(other.Kind) && isAnyNumber(f.Kind)
 		switch {
 		case formOf(other) == formNull:
 		case isAlike:
-			allDecimals = allDecimals && other.Kind == column.Decimal
 			anyFloating = anyFloating || shred.IsFloating(other.Kind)
 		case r.reads(newest.in, s.in):
 			return true
@@ -278,8 +277,8 @@ func (r *relater) isTextFor(newest donor, g *group, holder int) bool {
 	}
 	// Many JSON Schemas call an id a number, for want of another word, so that one moves to text if a double would round it.
 	isRoundedID := isID && anyFloating && depth == 0 && newest.in.language == shred.JSON && f.Kind == column.Double && f.Allows != column.Long
-	// Another type of event may give the name any type, and wide decimals are always digits.
-	return !(anyOther || allDecimals || isRoundedID)
+	// Another type of event may give the name any type.
+	return !anyOther && !isRoundedID
 }
 
 func isAnyNumber(k column.Kind) bool { return shred.IsNumber(k) || k == column.Decimal }
@@ -317,7 +316,7 @@ func (r *relater) holderFor(g *group, present int) int {
 
 // mixOf returns the types of g's values.
 func (r *relater) mixOf(g *group, present int) mix {
-	m := mix{allAvro: true, allJSON: true}
+	m := mix{allAvro: true}
 	wantsIntegers := false
 	if len(g.donors) > 0 {
 		newest := g.donors[len(g.donors)-1].leaf().stored.Value()
@@ -336,7 +335,6 @@ func (r *relater) mixOf(g *group, present int) mix {
 	for _, s := range g.donors {
 		language := r.languageOf(s.plan)
 		m.allAvro = m.allAvro && language == shred.Avro
-		m.allJSON = m.allJSON && language == shred.JSON
 		m.anyJSON = m.anyJSON || language == shred.JSON
 		if next := r.sortOf(s.stored, r.tree.Node(s.stored.Column)); next.form != formNull || len(g.donors) == 1 {
 			if leaf := next.leaf(); leaf.form == formFractions {

@@ -97,8 +97,8 @@ func (s *sort) column(lastID *int) (c column.Column, ok bool) {
 
 // A mix is the sorts that one field has had, the newest last.
 type mix struct {
-	sorts                     []*sort
-	allAvro, allJSON, anyJSON bool
+	sorts            []*sort
+	allAvro, anyJSON bool
 }
 
 // common returns the narrowest sort that holds all of m. Text holds whatever nothing else does, except
@@ -132,7 +132,7 @@ func (m mix) common() (_ *sort, possible bool) {
 
 // elements returns the mix of what m's sorts hold, if they are all lists, or all maps with one type of key.
 func (m mix) elements() (_ mix, alike bool) {
-	first, elements := m.sorts[0], mix{allAvro: m.allAvro, allJSON: m.allJSON, anyJSON: m.anyJSON}
+	first, elements := m.sorts[0], mix{allAvro: m.allAvro, anyJSON: m.anyJSON}
 	for _, s := range m.sorts {
 		if s.element == nil || s.Kind != first.Kind || s.key.Type() != first.key.Type() {
 			return mix{}, false
@@ -184,8 +184,6 @@ func (m mix) holds(to, from *sort, asText bool) bool {
 		return true
 	case to.Kind == column.Binary:
 		return from.Kind == column.String && !m.anyJSON
-	case shred.IsTime(to.Kind) && from.isText(): // JSON spells both alike
-		return m.allJSON && to.Kind == newest.Kind && to.wire == shred.WireNatural
 	case to.Kind == column.Date:
 		return isReaders && from.Kind == column.Int && from.unit == ""
 	case shred.IsTime(to.Kind) && from.Kind == column.Date:

@@ -93,7 +93,10 @@ func (s *Shredder) followCarried() bool {
 		}
 		return false
 	}
-	at := Moment{s.CommitMs, s.Timestamp}
+	at := Moment{CommitMs: s.CommitMs, Timestamp: s.Timestamp}
+	if s.sighted != nil {
+		at.Position = positionIn(s.in)
+	}
 	if c.schema.plan == nil {
 		s.sighted.sightCarried(c.schema.text, at)
 		return false

@@ -13,15 +13,47 @@ import (
 // others, and then always counts as one of the newest. That bounds the versions of a layout.
 const maxReturns = 4
 
-// A Moment is when an event was committed, and then when it was sent.
+// maxReorderingMs is how much later than another an event may be committed, and still be asked which came first.
+const maxReorderingMs = 5 * 60_000
+
+// A Moment is when an event was committed and sent, and where it lies in its database's order.
 type Moment struct {
 	CommitMs  int64 `json:"commit_ms,omitempty"`
 	Timestamp int64 `json:"timestamp,omitempty"`
+	Position  int64 `json:"position,omitempty"` // see positionIn
 }
 
-// Compare is cmp.Compare for moments.
+// Compare is cmp.Compare for moments. One producer's events reach their partitions in
+// different requests, so of two that are close, the later is often committed first.
 func (m Moment) Compare(other Moment) int {
-	return cmp.Or(cmp.Compare(m.CommitMs, other.CommitMs), cmp.Compare(m.Timestamp, other.Timestamp))
+	byCommit := cmp.Compare(m.CommitMs, other.CommitMs)
+	if max(m.CommitMs-other.CommitMs, other.CommitMs-m.CommitMs) > maxReorderingMs {
+		return byCommit
+	}
+	byPosition := 0
+	if m.Position != 0 && other.Position != 0 {
+		byPosition = cmp.Compare(m.Position, other.Position)
+	}
+	return cmp.Or(byPosition, cmp.Compare(m.Timestamp, other.Timestamp), byCommit)
+}
+
+// positionIn returns the LSN in Debezium's envelope, or else the connector's time, or 0.
+// Those follow the rows, so only the value's end is searched.
+func positionIn(value []byte) int64 {
+	const searchedBytes = 1 << 10
+	end := value[max(len(value)-searchedBytes, 0):]
+	for _, name := range [...]string{`"lsn":`, `"ts_ns":`, `"ts_ms":`} {
+		rest, found := end, false
+		for i := bytes.Index(rest, []byte(name)); i >= 0; i = bytes.Index(rest, []byte(name)) {
+			rest, found = rest[i+len(name):], true
+		}
+		var n number
+		if found && n.scan(bytes.TrimLeft(rest, " ")) {
+			position, _, _ := n.integer()
+			return position
+		}
+	}
+	return 0
 }
 
 // IsInUseBesideOthers reports whether p counts as one of the newest for good.

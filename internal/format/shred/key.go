@@ -34,6 +34,9 @@ const (
 type KeySchema struct {
 	ID    int         `json:"id"`
 	GUIDs []uuid.UUID `json:"guids,omitempty"`
+	// Type tells apart the keys of different things: it is the schema's language, and its record's name or its title.
+	// It is empty if an earlier release stored the schema.
+	Type string `json:"type,omitempty"`
 	// Layout is that of a table with only this schema. It is nil for JSON, which is text already.
 	Layout *Layout `json:"layout,omitempty"`
 	// Single says that the schema is no record, so that its layout has the one column "value".
@@ -55,9 +58,25 @@ func (k KeySchema) lacksMessage(index []int) bool {
 	return k.Layout != nil && !has(*k.Layout) && !slices.ContainsFunc(k.Parts, has)
 }
 
+// TypeOf returns Type for a key that names k. In Protobuf each message is a type.
+func (k KeySchema) TypeOf(key, header []byte) string {
+	if k.Layout == nil || len(k.Layout.Plans) == 0 || k.Layout.Plans[0].Type != Protobuf {
+		return k.Type
+	}
+	message := messageOf(key, header)
+	for _, l := range append([]Layout{*k.Layout}, k.Parts...) {
+		for _, p := range l.Plans {
+			if slices.Equal(p.Message, message) {
+				return k.Type + p.Name
+			}
+		}
+	}
+	return k.Type + k.Layout.Plans[0].Name
+}
+
 // KnowsKey reports whether l can read the keys of a schema.
 func (l Layout) KnowsKey(schemaID int) bool {
-	return slices.ContainsFunc(l.Keys, func(k KeySchema) bool { return k.ID == schemaID && !k.lacksParts() })
+	return slices.ContainsFunc(l.Keys, func(k KeySchema) bool { return k.ID == schemaID && !k.lacksParts() && k.Type != "" })
 }
 
 // KeyColumnID returns the id of the KeyColumn, or 0.

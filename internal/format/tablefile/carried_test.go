@@ -190,6 +190,12 @@ func TestTheNewestCarriedSchemaIsThatOfTheLatestEvent(t *testing.T) {
 		t.Errorf("the layout has gone from version %d to %d", version, x.layout.Version)
 	}
 
+	// An event from before the ALTER is committed last, and only the database's log tells.
+	at := func(lsn int, kind, value string) string {
+		return enveloped(`{`+connectType(kind)+`,"field":"n"},{"type":"int64","field":"lsn"}`, fmt.Sprintf(`{"n":%s,"lsn":%d}`, value, lsn))
+	}
+	later(later(newNamedTable(t), at(8, "int32", "100")), at(7, "string", `"9"`)).want("payload.n", "unavailable")
+
 	// A fold meets the later event first, since that is in a lower partition.
 	for _, c := range []struct{ older, newer, want string }{{text, number, "unavailable"}, {number, text, "string:"}} {
 		for _, newer := range []Event{{CommitMillis: 2}, {CommitMillis: 1, Record: record.Record{Timestamp: 1}}} {

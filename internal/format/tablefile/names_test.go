@@ -211,7 +211,7 @@ func TestAFieldsNameEndsOnAColumnThatHasTheValuesOfAllItsTypes(t *testing.T) {
 		{decimal(10, 2), "\x02\x7d", decimal(12, 2), "\x02\x7e", "decimal(12, 2): 125 126"},
 		{decimal(4, 2), "\x02\x7d", decimal(12, 2), "\x02\x7e", "decimal(12, 2): 125 126"},
 		{decimal(10, 2), "\x02\x7d", decimal(10, 4), "\x02\x7e", "decimal(12, 4): 12500 126"},
-		{decimal(64, 2), "\x02\x7d", decimal(64, 4), "\x02\x7d", "string: 1.25 0.0125"},
+		{decimal(64, 2), "\x02\x7d", decimal(64, 4), "\x02\x7d", "unavailable"},
 		{list(`"int"`), "\x04\x02\x04\x00", list(`"double"`), "\x02" + fiveAndAHalf + "\x00", "list: 1,2 5.5"},
 		{list(`"int"`), "\x04\x02\x04\x00", list(`"boolean"`), "\x02\x01\x00", "unavailable"},
 		{list(`"int"`), "\x04\x02\x04\x00", list(`"string"`), "\x02\x02a\x00", "list: 1,2 a"},

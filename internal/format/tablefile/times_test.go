@@ -80,7 +80,7 @@ func TestADateAmongTimesIsItsMidnightAndTimesAreNeverText(t *testing.T) {
 		backfill().want("n", "timestamptz: "+midnight+" 7")
 	newNamedTable(t, jsonField("n", dateTime)).fold(`{"n":"1970-01-02"}`, seventh).want("n", "timestamptz: "+midnight+" 7")
 	newNamedTable(t, jsonField("n", `{"type":"string"}`)).fold(`{"n":"1970-01-02 01:00+01"}`, `{"n":"soon"}`).
-		register(jsonField("n", dateTime)).fold(seventh).backfill().want("n", "timestamptz: "+midnight+" null! 7")
+		register(jsonField("n", dateTime)).fold(seventh).backfill().want("n", "unavailable").want("n_timestamptz", "timestamptz: "+midnight+" null 7")
 
 	// Both are integers in JSON, and the days must not be read as milliseconds.
 	counted := func(name string) string { return `{"type":"integer","title":"io.debezium.time.` + name + `"}` }

@@ -30,8 +30,10 @@ func encodingOf(wrapping []byte) encoding { return encoding(maphash.Bytes(seeds[
 
 // A keyReader is for one goroutine.
 type keyReader struct {
-	decoder *eventkey.Decoder
-	scratch []byte
+	find     func(shred.SchemaName) *shred.KeySchema
+	decoders map[*shred.KeySchema]shred.KeyDecoder
+	objects  *eventkey.Decoder // it knows no schema, and so only spells JSON in one way
+	scratch  []byte
 
 	// Of the last key in Connect's JSON: its text up to the payload, and its schema's name.
 	head []byte
@@ -39,38 +41,55 @@ type keyReader struct {
 }
 
 func newKeyReader(layout tablefile.Layout) *keyReader {
-	return &keyReader{decoder: eventkey.NewDecoder(eventkey.Among(layout.Keys))}
+	return &keyReader{
+		find: eventkey.Among(layout.Keys), decoders: map[*shred.KeySchema]shred.KeyDecoder{}, objects: eventkey.NewDecoder(eventkey.Among(nil)),
+	}
 }
 
 // identify is for an event that has a key.
 func (r *keyReader) identify(e *tablefile.Event) (keyHash, encoding) {
-	header := eventkey.HeaderOf(e.Headers)
-	schema, body := shred.NameInKey(e.Key, header)
-	head, _, mayCarry := bytes.Cut(e.Key, []byte(`"`+shred.PayloadMember+`"`))
-	isNamed := schema != shred.SchemaName{}
-	if !isNamed && !mayCarry {
+	typeName, value, wrapping := r.decode(e.Key, eventkey.HeaderOf(e.Headers))
+	if value == nil {
 		return hashOf(e.Key), 0
 	}
-	value, form := r.decoder.Value(e.Key, header)
-	if form != eventkey.Decoded || value == nil {
-		return hashOf(e.Key), 0
-	}
-
-	// One topic may have the keys of several tables, which only the names of their schemas tell apart.
-	var name string
-	wrapping := head
-	switch {
-	case !isNamed:
-		name = r.schemaName(e.Key, head)
-	case len(body) < len(e.Key):
-		wrapping = e.Key[:len(e.Key)-len(body)]
-	default:
-		wrapping = header
-	}
-	r.scratch = append(append(append(r.scratch[:0], name...), 0), value...)
+	// One topic may have the keys of several tables, which only the names of their types tell apart.
+	r.scratch = append(append(append(r.scratch[:0], typeName...), 0), value...)
 	hash := hashOf(r.scratch)
 	hash[0]++ // so that no bytes pass for it
 	return hash, encodingOf(wrapping)
+}
+
+// decode returns no value for a key that has no schema, or does not fit it.
+func (r *keyReader) decode(key, header []byte) (typeName string, value, wrapping []byte) {
+	name, body := shred.NameInKey(key, header)
+	if name == (shred.SchemaName{}) {
+		head, _, mayCarry := bytes.Cut(key, []byte(`"`+shred.PayloadMember+`"`))
+		if !mayCarry {
+			return "", nil, nil
+		}
+		value, form := r.objects.Value(key, nil)
+		if form != eventkey.Decoded {
+			return "", nil, nil
+		}
+		return r.schemaName(key, head), value, head
+	}
+
+	schema := r.find(name)
+	if schema == nil || schema.Type == "" {
+		return "", nil, nil
+	}
+	if _, known := r.decoders[schema]; !known {
+		r.decoders[schema] = shred.NewKeyDecoder(*schema)
+	}
+	value = r.decoders[schema].JSON(key, header)
+	if bytes.HasPrefix(value, []byte("{")) { // a later version may add a null, or change the order
+		value, _ = r.objects.Value(value, nil)
+	}
+	wrapping = header
+	if len(body) < len(key) {
+		wrapping = key[:len(key)-len(body)]
+	}
+	return schema.TypeOf(key, header), value, wrapping
 }
 
 // schemaName returns that of the schema which a key carries.

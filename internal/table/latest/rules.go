@@ -63,10 +63,11 @@ func (v *view) adoptLayout(ctx context.Context) error {
 		return nil
 	}
 	// Keys that went by their bytes may have a value now.
-	if before != nil && before.keySchemas != len(layout.Keys) {
+	keySchemas := len(slices.DeleteFunc(slices.Clone(layout.Keys), func(k shred.KeySchema) bool { return k.Type == "" }))
+	if before != nil && before.keySchemas != keySchemas {
 		v.forget()
 	}
-	v.rules.readers = &readers{version: layout.Version, keySchemas: len(layout.Keys)}
+	v.rules.readers = &readers{version: layout.Version, keySchemas: keySchemas}
 	v.rules.readers.idle.New = func() any { return &eventReader{change.NewReader(layout, find), newKeyReader(layout)} }
 	return nil
 }
@@ -130,7 +131,7 @@ func (r rules) truncates(e *tablefile.Event, reader *change.Reader) bool {
 		if !isDecoded {
 			row.Origin, isDecoded = reader.OriginOf(e), true
 		}
-		if shred.Agree(row.Origin.Table, t.Origin.Table) && comesBefore(row, t) {
+		if row.Origin.Table == t.Origin.Table && comesBefore(row, t) {
 			return true
 		}
 	}
@@ -157,7 +158,7 @@ func (v *view) truncate(ctx context.Context, all []index.Truncation) error {
 	return nil
 }
 
-// reconsider looks through the table for the events that an earlier edition took for rows, or passed over. It only drops
+// reconsider looks through the table for the events that were taken for rows, or passed over. It only drops
 // rows: a rebuild could bring back a key whose tombstone has left.
 func (v *view) reconsider(ctx context.Context) error {
 	if !mayGainByDecoding(v.table.Layout) || len(v.pieces) == 0 {
@@ -170,13 +171,23 @@ func (v *view) reconsider(ctx context.Context) error {
 	found, err := v.scan(ctx, rules{readers: v.rules.readers}, files, func(s sighting) {
 		if s.tombstone && s.offset < v.keys.end(s.partition()) {
 			v.keys.deletedMs = max(v.keys.deletedMs, s.commitMs())
-			v.keys.dropIf(s.key, s.isAfter)
+			v.keys.dropIf(s.key, func(row spot) bool { return !row.isAfter(s.spot) })
 		}
 	})
 	if err != nil || len(found) == 0 {
 		return err
 	}
 	return v.truncate(ctx, withTruncations(v.rules.truncations, found...))
+}
+
+// mayHaveMisread reports whether the extracts are of an earlier edition, or may have rows whose schema has become known since.
+func (v *view) mayHaveMisread() bool {
+	stored, layout := v.stored, v.table.Layout
+	knowsMore := len(layout.Plans) > stored.Plans || layout.Refilled() > stored.Refilled
+	isBinary := func(p shred.Plan) bool { return p.Type == shred.Avro || p.Type == shred.Protobuf }
+	// Until a table has a plan, a value that none reads gets no error.
+	mayBeUnread := func(e index.Extract) bool { return e.Errors > 0 || stored.Plans == 0 && e.Done < e.Rows }
+	return stored.IsOutdated() || knowsMore && slices.ContainsFunc(layout.Plans, isBinary) && slices.ContainsFunc(stored.Extracts, mayBeUnread)
 }
 
 // mayGainByDecoding reports whether a table may have envelopes, or keys with schemas.

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/change"
+	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -20,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // capture gives a partition one of Debezium's events.
@@ -61,15 +64,16 @@ func (w *world) growLayout() {
 	must(layouts.Current(w.t.Context(), w.x, w.Table(w.x)))
 }
 
-func TestADeleteInAvroDeletesWithOrWithoutColumns(t *testing.T) {
-	const envelope = `{"type":"record","name":"E","fields":[{"name":"after","type":["null",{"type":"record","name":"V","fields":[{"name":"id","type":"int"}]}]},
+const avroEnvelope = `{"type":"record","name":"E","fields":[{"name":"after","type":["null",{"type":"record","name":"V","fields":[{"name":"id","type":"int"}]}]},
 		{"name":"source","type":{"type":"record","name":"S","fields":[{"name":"table","type":"string"}]}},{"name":"op","type":"string"}]}`
+
+func TestADeleteInAvroDeletesWithOrWithoutColumns(t *testing.T) {
 	for _, columns := range []string{"auto", "none"} {
 		t.Run(columns, func(t *testing.T) {
 			play(t, 1, 2, func(w *world) {
 				w.set(topic.TableColumns, columns)
 				must(w.schemas.SetLevel(w.t.Context(), "x-value", "NONE"))
-				id := must(w.schemas.Register(w.t.Context(), "x-value", schema.Draft{Type: "AVRO", Text: envelope})).ID
+				id := must(w.schemas.Register(w.t.Context(), "x-value", schema.Draft{Type: "AVRO", Text: avroEnvelope})).ID
 				w.growLayout()
 				w.start(w.Catalog, w.Store, 1<<20)
 				frame := string([]byte{0, 0, 0, 0, byte(id)})
@@ -82,6 +86,28 @@ func TestADeleteInAvroDeletesWithOrWithoutColumns(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEventsAreJudgedAgainOnceTheirSchemaIsKnown(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		const created = "\x02\x02\x02t\x02c"
+		w.writeTo(0, "truncated", []byte(created))
+		w.Record = func() (_, _ []byte) { return nil, []byte("\x00\x02t\x02t") }
+		w.Produce(w.x)
+		w.writeTo(0, "deleted", []byte(created))
+		w.writeTo(0, "stays", []byte(created))
+		w.writeTo(0, "deleted", []byte("\x00\x02t\x02d"))
+		w.produce(0)
+		w.expectKeys("the start", "deleted", "stays", "truncated")
+
+		must(w.schemas.SetLevel(w.t.Context(), "x-value", "NONE"))
+		id := must(w.schemas.Register(w.t.Context(), "x-value", schema.Draft{Type: "AVRO", Text: avroEnvelope})).ID
+		w.set("table.value.schema.id", fmt.Sprint(id))
+		w.growLayout()
+		time.Sleep(time.Minute)
+		w.expectKeys("the schema", "stays")
+	})
 }
 
 func TestATruncationEndsItsTablesEarlierRowsInAllPartitionsForGood(t *testing.T) {
@@ -336,6 +362,63 @@ func TestKeysWithoutASchemaOrOfAnotherTableStayApart(t *testing.T) {
 		}
 		seen[hash] = key
 	}
+}
+
+func TestRegisteredKeysOfOtherTypesOrOtherTextsStayApart(t *testing.T) {
+	record := func(name string) string {
+		return `{"type":"record","name":"Key","namespace":"` + name + `","fields":[{"name":"id","type":"int"}]}`
+	}
+	layout := tablefile.Layout{Extra: true}
+	for i, s := range []shred.Schema{
+		{Type: shred.Avro, Text: record("customers")}, {Type: shred.Avro, Text: record("orders")}, {Type: shred.Avro, Text: `"string"`},
+		{Type: shred.Protobuf, Text: `syntax = "proto3"; message A { int32 id = 1; } message B { int32 id = 1; }`},
+		{Type: shred.JSON, Text: `{"title":"a"}`}, {Type: shred.JSON, Text: `{"title":"b"}`},
+	} {
+		s.ID = i + 1
+		layout = must(evolve.WithKey(layout, s, 1))
+	}
+	reader, seen := newKeyReader(layout), map[keyHash]string{}
+	for _, key := range []string{
+		"\x01\x02", "\x02\x02", "\x03\x0e" + `{"a":1}`, "\x03\x10" + `{"a": 1}`, "\x04\x00\x08\x01", "\x04\x02\x02\x08\x01", "\x05" + `{"id":1}`, "\x06" + `{"id":1}`,
+	} {
+		e := new(tablefile.Event)
+		e.Key = []byte("\x00\x00\x00\x00" + key)
+		hash, decoded := reader.identify(e)
+		if other, isTaken := seen[hash]; isTaken || decoded == 0 {
+			t.Errorf("%q is not decoded, or is taken for %q", key, other)
+		}
+		seen[hash] = key
+	}
+}
+
+func TestARowIsDeletedThoughItsKeysColumnHasBeenRenamed(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		key := func(column string) string {
+			return `{"schema":{"type":"struct","fields":[{"type":"int32","field":"` + column + `"}],"name":"t.Key"},"payload":{"` + column + `":1}}`
+		}
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, key("id"), 1)
+		w.writeTo(0, key("no"), nil)
+		w.produce(0)
+		knownbug.Shows(w.t, w.unlessEmpty())
+	})
+}
+
+func TestADeleteCountsThoughAnEarlierRowIsCommittedAfterItInAnotherPartition(t *testing.T) {
+	play(t, 1, 2, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.capture(0, "k", "d", "a", 2)
+		w.capture(1, "k", "c", "a", 1)
+		w.produce(0)
+		knownbug.Shows(w.t, w.unlessEmpty())
+	})
+}
+
+func (w *world) unlessEmpty() error {
+	if rows := w.shown(); len(rows) > 0 {
+		return fmt.Errorf("latest has %q", rows)
+	}
+	return nil
 }
 
 func BenchmarkIdentifyAKeyOfConnect(b *testing.B) {

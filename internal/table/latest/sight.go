@@ -133,7 +133,7 @@ func (v *view) sight(ctx context.Context, by rules, p *piece) (sightings []sight
 			}
 			s := sighting{spot: spotOf(e), tombstone: op == change.Deletes}
 			s.key, s.encoding = reader.identify(e)
-			s.truncated = op == change.Truncates || op == change.Writes && by.truncates(e, reader.Reader)
+			s.truncated = op == change.Writes && by.truncates(e, reader.Reader)
 			sightings = append(sightings, s)
 			return nil
 		}

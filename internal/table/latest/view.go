@@ -162,7 +162,7 @@ func (v *view) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	if v.stored.IsOutdated() {
+	if v.mayHaveMisread() {
 		if err := v.reconsider(ctx); err != nil {
 			return err
 		}
@@ -170,6 +170,7 @@ func (v *view) catchUp(ctx context.Context) error {
 	next.Edition = index.LatestEdition
 	next.Removal = v.table.Root.Iceberg.LastRemoval
 	next.Layout = v.table.Layout.Version
+	next.Plans = len(v.table.Layout.Plans)
 	next.Columns = column.LastID(v.table.Layout.Columns())
 	next.Refilled = v.table.Layout.Refilled()
 
