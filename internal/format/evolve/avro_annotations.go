@@ -72,6 +72,8 @@ func annotated(n *avro.SchemaNode, t *shred.Field) *shred.Field {
 	switch {
 	case slices.Contains(avroTimeUnits, n.LogicalType):
 		return &shred.Field{Kind: t.Kind, Wire: t.Wire, Nuance: shred.Nuance{Unit: n.LogicalType}}
+	case t.Kind == column.String && t.Wire == shred.WireBytes && connectName == zonedTimestamp:
+		return &shred.Field{Kind: column.TimestampTZ, Wire: shred.WireBytes}
 	case shred.IsNumber(t.Kind) && strings.HasPrefix(connectName, debeziumTimes): // a year, or a duration
 		return &shred.Field{Kind: t.Kind, Wire: t.Wire, Nuance: shred.Nuance{Unit: connectName}}
 	case t.Kind == column.Binary && n.LogicalType == "decimal" && n.Precision > 0:

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/big"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -178,6 +179,8 @@ func (s *Shredder) avroBytes(f *field, rep uint8) {
 	switch b := s.bytes(f, uint64(size)); {
 	case s.broken:
 		f.addNull(rep)
+	case IsTime(f.Kind):
+		s.avroTimeInText(f, rep, b)
 	case f.Kind != column.Decimal:
 		if s.addBytes(f, rep, b) {
 			s.emit(code, f, start, s.at)
@@ -193,6 +196,30 @@ func (s *Shredder) avroBytes(f *field, rep uint8) {
 		s.emit(opDecimal, f, s.at-len(b), s.at)
 		s.argument(uint32(len(b)))
 		s.confirm(opDecimal, uint32(len(b)), f, s.at-len(b), s.at)
+	}
+}
+
+// avroTimeInText is given a string, which has been passed. Its length and its zone are literals.
+func (s *Shredder) avroTimeInText(f *field, rep uint8, text []byte) {
+	start := s.at - len(text)
+	micros, arg, size, isTime := parseTime(text)
+	far, isFar := farText(text)
+	if isTime && !isOfYears1To9999(micros, 1e6) {
+		far, isFar = farTime{isLate: micros > 0}, true
+	}
+	switch {
+	case isFar && utf8.Valid(text):
+		s.addFarTime(f, rep, far)
+		s.emit(opSkip, f, start, start)
+	case isTime:
+		f.vector.AddNumber(rep, micros)
+		s.emitRecoded(recodeTimeInText.with(int(arg)), f, start, start+size)
+	default:
+		s.reject(f, rep, jsonExpectations[f.Kind])
+		return
+	}
+	if isFar || isFinerThanMicros(text) {
+		s.keepBeside(f, appendEscaped(nil, text, 0))
 	}
 }
 

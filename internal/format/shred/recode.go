@@ -33,6 +33,8 @@ const (
 	recodeDecimalInJSON   // a decimal, as a number. Parameter: its scale
 	recodeFloatInJSON     // the shortest digits that have a point. Parameter: 32 or 64 bits
 
+	recodeTimeInText // a timestamp, as RFC 3339 without its zone. Parameter: see timeArgument
+
 	recodingBits = 4
 )
 
@@ -68,6 +70,8 @@ func appendRecoded(dst []byte, arg uint32, n int64, b []byte) ([]byte, bool) {
 		return appendBase64(dst, unscaled), ok
 	case recodeDecimalInJSON:
 		return appendDecimalText(dst, signedInteger(twosComplement(n, b)), parameter%maxDecimalBytes), true
+	case recodeTimeInText:
+		return appendTime(dst, n, uint32(parameter)), true
 	case recodeFloatInJSON:
 		return appendPointed(dst, math.Float64frombits(uint64(n)), parameter)
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"testing"
+
+	pinned "github.com/tarnhq/tarn/test/golden"
 )
 
 // The ends of the range, as spellColumn has them.
@@ -86,4 +88,26 @@ func TestADateAmongTimesIsItsMidnightAndTimesAreNeverText(t *testing.T) {
 	counted := func(name string) string { return `{"type":"integer","title":"io.debezium.time.` + name + `"}` }
 	newNamedTable(t, jsonField("n", counted("Date"))).fold("\x01"+`{"n":1}`).register(jsonField("n", counted("Timestamp"))).fold("\x02"+`{"n":7}`).
 		backfill().want("n", "unavailable")
+}
+
+func TestDebeziumsZonedTimestampIsATimeInAvroToo(t *testing.T) {
+	zoned := avroField("n", `{"type":"string","connect.name":"io.debezium.time.ZonedTimestamp"}`)
+	with := func(id byte, text string) string {
+		return string(binary.AppendVarint([]byte{id}, int64(len(text)))) + text
+	}
+	x := newNamedTable(t, zoned).fold(with(1, "1970-01-01T00:00:00.000007Z"), with(1, "1970-01-01T01:00+01:00"), with(1, "infinity"),
+		with(1, "1970-01-01T00:00:00.000007001Z"), with(1, "soon"))
+	x.want("n", "timestamptz: 7 0 "+lastTime+" 7 null!").wantExtras(2)
+
+	newNamedTable(t, avroField("n", `{"type":"int","logicalType":"date"}`)).fold("\x01\x02").
+		register(zoned).fold(with(2, "1970-01-01T00:00:00.000007Z")).backfill().want("n", "timestamptz: 8.64e+10 7")
+
+	// An earlier edition planned it as a string.
+	old := newNamedTable(t, avroField("n", `"string"`)).fold(with(1, "1970-01-01T00:00:00.000007Z"))
+	old.layout.Edition--
+	old.versions = nil
+	old.register(zoned).want("n", "unavailable").backfill().want("n", "timestamptz: 7")
+
+	// The stored shapes must go on rendering.
+	wantEvents(t, pinned.File(t, "zoned-v7.parquet", x.files[0].data), nil, x.events)
 }

@@ -414,6 +414,23 @@ func TestADeleteCountsThoughAnEarlierRowIsCommittedAfterItInAnotherPartition(t *
 	})
 }
 
+func TestARebuildRevivesNoKeyOfOnePartitionThatAloneCarriesItsSchema(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		key := func(kind string) string {
+			return `{"schema":{"type":"struct","fields":[{"type":"` + kind + `","field":"id"}],"name":"t.Key"},"payload":{"id":1}}`
+		}
+		w.set(topic.CleanupPolicy, topic.PolicyCompact)
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, key("int32"), 1)
+		w.writeTo(0, key("int64"), nil)
+		w.produce(0)
+		w.expect("the tombstone")
+		w.removeTombstones()
+		w.loseKey()
+		knownbug.Shows(w.t, w.unlessEmpty())
+	})
+}
+
 func (w *world) unlessEmpty() error {
 	if rows := w.shown(); len(rows) > 0 {
 		return fmt.Errorf("latest has %q", rows)
