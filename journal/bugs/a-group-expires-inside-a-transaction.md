@@ -1,13 +1,13 @@
 # A group expired inside an open transaction
 
-**How it showed.** Independent testing of the core found it, with a `--group-retention` of 20 s. The transaction then committed its events without its offsets. DeleteGroups did the same with any retention.
+**How it showed.** Independent testing of the core found it, with a `--group-retention` of 20 s. The transaction then committed its events without its offsets.
 
-**Cause.** Expiry and deletion looked at members and commits, and not at staged offsets.
+**Cause.** Expiry looked at members and commits, and not at staged offsets.
 
-**Fix.** A group with staged offsets is not idle. DeleteGroups and OffsetDelete settle first, and treat an open transaction as a member.
+**Fix.** A group with staged offsets is not idle.
 
-**Not chosen.** Aborting the transaction, which would let a right on a group end another user's work.
+**Not chosen.** Refusing DeleteGroups and OffsetDelete too, which was tried and undone. Those are asked for, and leave just what they would have left a moment after the commit.
 
-**Cost.** Deleting the group of a job that was killed waits for its transaction to time out. Kafka was not run, and may not wait.
+**Cost.** None.
 
 **Test.** `TestAGroupKeepsTheOffsetsOfAnOpenTransaction`.

@@ -220,17 +220,8 @@ func TestAGroupKeepsTheOffsetsOfAnOpenTransaction(t *testing.T) {
 		open := w.ledger.begin()
 		w.expectOutcome(w.tryStaging(b, open, outside, 5), nil)
 		time.Sleep(3 * b.cfg.Retention)
-		w.expectOutcome(b.Delete(w.Context(), "g", b.connect()), kerr.NonEmptyGroup)
-		w.expectOutcome(must(b.DeleteOffsets(w.Context(), "g", b.connect(), []Partition{t0}))[0], kerr.GroupSubscribedToTopic)
 		w.ledger.end(open, lane.Committed)
 		w.expect(b, 5)
-
-		// One that has just ended is in nobody's way.
-		w.transact(b, outside, 6, lane.Committed)
-		w.expectOutcome(must(b.DeleteOffsets(w.Context(), "g", b.connect(), []Partition{t0}))[0], nil)
-		w.expect(b, -1)
-		w.transact(b, outside, 7, lane.Aborted)
-		w.expectOutcome(b.Delete(w.Context(), "g", b.connect()), nil)
 	})
 }
 
