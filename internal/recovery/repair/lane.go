@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -338,6 +339,9 @@ func (l *laneAttempt) sendRepair(ctx context.Context, generation cluster.Generat
 
 func (l *laneAttempt) loss(object string) ProducerLoss {
 	loss := ProducerLoss{Lane: uint32(l.id), Object: object}
+	if strings.HasPrefix(object, segment.Folder) {
+		loss.SavedTrailer = lane.SavedTrailer(object)
+	}
 	for _, t := range l.topics.Tenants(l.id) {
 		loss.Topics = append(loss.Topics, t.Topic.Name)
 	}

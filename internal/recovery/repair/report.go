@@ -66,10 +66,12 @@ type Loss struct {
 // A ProducerLoss is a lane that has lost some of its producers' sequence numbers.
 // Until that is accepted, those producers are refused.
 type ProducerLoss struct {
-	Lane     uint32   `json:"lane"`
-	Topics   []string `json:"topics"`
-	Object   string   `json:"object"`
-	Accepted bool     `json:"accepted"`
+	Lane   uint32   `json:"lane"`
+	Topics []string `json:"topics"`
+	Object string   `json:"object"`
+	// SavedTrailer is set if Object is a segment. The sweep may have deleted that, after saving its claims here.
+	SavedTrailer string `json:"saved_trailer,omitempty"`
+	Accepted     bool   `json:"accepted"`
 }
 
 // An Abort is an open transaction that has lost events. Accepting the loss aborts it.
@@ -152,7 +154,11 @@ func (l ProducerLoss) String() string {
 	if l.Accepted {
 		fate = "a batch that an earlier producer sends again may be stored twice"
 	}
-	return fmt.Sprintf("lane %d (%s): sequence numbers are gone, so %s (%s)", l.Lane, strings.Join(l.Topics, ", "), fate, l.Object)
+	object := l.Object
+	if l.SavedTrailer != "" {
+		object += ", or " + l.SavedTrailer
+	}
+	return fmt.Sprintf("lane %d (%s): sequence numbers are gone, so %s (%s)", l.Lane, strings.Join(l.Topics, ", "), fate, object)
 }
 
 func (a Abort) String() string {

@@ -305,6 +305,17 @@ func TestARepairHoldsTheProducersOfALostClaim(t *testing.T) {
 	}
 }
 
+func TestARepairNamesTheSavedTrailerOfAClaimWhoseSegmentWasSwept(t *testing.T) {
+	withCrowd(t, func(c *crowd) {
+		e := c.produce(2)
+		c.foldAndSweep()
+		c.Must(c.Store.Delete(c.ctx, e.Pointer.Saved()))
+		if summary := c.repair(false).Summary(); !strings.Contains(summary, e.Pointer.Saved()) {
+			c.t.Errorf("it does not name %s:\n%s", e.Pointer.Saved(), summary)
+		}
+	})
+}
+
 func TestARepairHoldsThemThoughTheHorizonPassesWhileItLooks(t *testing.T) {
 	withCrowd(t, func(c *crowd) {
 		e := c.produce(2)

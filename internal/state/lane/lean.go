@@ -47,8 +47,11 @@ func (e *BandEntry) idIn(encoded []byte) claimID {
 const savedSuffix = ".claims"
 
 // Saved returns the name under which the sweep stores the trailer before it deletes that segment.
-func (p *Pointer) Saved() string {
-	first, _, _ := segment.ParseName(p.Trailer.Object)
+func (p *Pointer) Saved() string { return SavedTrailer(p.Trailer.Object) }
+
+// SavedTrailer is Pointer.Saved, given any copy of the segment.
+func SavedTrailer(object string) string {
+	first, _, _ := segment.ParseName(object)
 	return Folder + path.Base(first) + savedSuffix
 }
 
