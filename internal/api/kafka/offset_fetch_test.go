@@ -34,6 +34,9 @@ func TestAnOffsetFetchThatFailsGetsAnErrorAfterWhichItsClientAsksAgain(t *testin
 				expect(t, "the request's code", resp.ErrorCode, want.Code)
 				expect(t, "the offset", resp.Topics[0].Partitions[0].Offset, -1)
 			}
+			if test.admin != test.member {
+				admin.expectClosed() // or a consumer that is no member would ask this broker for ever
+			}
 		})
 	}
 }

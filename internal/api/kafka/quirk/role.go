@@ -5,6 +5,8 @@ package quirk
 // The other quirks of consumers concern only requests that nobody else sends.
 
 import (
+	"errors"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
@@ -37,4 +39,10 @@ func (c *Client) AsksForOffsetsAgainAfter() error {
 		return toMember
 	}
 	return kerr.CoordinatorLoadInProgress
+}
+
+// StaysAfterAskingAgain reports whether only a close makes it look for another coordinator then.
+// It may be a consumer that chooses its own partitions, which cannot be told from an admin client.
+func (c *Client) StaysAfterAskingAgain() bool {
+	return !errors.Is(c.AsksForOffsetsAgainAfter(), c.Profile().memberAsksAgainAfter)
 }
