@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/restore"
 	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/erasure"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -29,7 +30,7 @@ func (c *clerk) copyOf(folder string) map[string][]byte {
 	return objects
 }
 
-// Nothing in the bucket shows that log objects are missing.
+// Nothing in the bucket shows that log objects are missing. The erasure's own file would, since simulated generations pass quickly.
 func TestARestoreObeysAnOrderThoughItSeesNoDamage(t *testing.T) {
 	for name, logsOrder := range map[string]bool{"that the log has begun": true, "that the log lacks": false} {
 		t.Run(name, func(t *testing.T) {
@@ -38,6 +39,7 @@ func TestARestoreObeysAnOrderThoughItSeesNoDamage(t *testing.T) {
 				time.Sleep(30 * time.Second)
 				c.compactors()[0].process().kill()
 				kept := c.copyOf(cataloglog.Folder)
+				older := c.objects()
 				r := c.order()
 				if logsOrder {
 					c.create(topic.Spec{Name: "other", Partitions: 1})
@@ -46,14 +48,19 @@ func TestARestoreObeysAnOrderThoughItSeesNoDamage(t *testing.T) {
 				c.restartAll(c.compactors())
 				c.await(r, erasure.Hidden)
 				c.end()
+				for _, object := range c.store.Objects(snapshot.Root) {
+					if strings.HasSuffix(object.Name, ".parquet") && !slices.Contains(older, object.Name) {
+						must(0, c.store.Memory.Delete(c.t.Context(), object.Name))
+					}
+				}
 				for object := range c.copyOf(cataloglog.Folder) {
 					must(0, c.store.Memory.Delete(c.t.Context(), object))
 				}
 				for object, data := range kept {
 					must(0, c.store.Memory.Put(c.t.Context(), object, data))
 				}
-				if account := must(c.tryToRestore()); !strings.Contains(account, r.ID) {
-					c.t.Errorf("the account does not name the erasure:\n%s", account)
+				if account := must(c.tryToRestore()); !strings.Contains(account, r.ID) || !strings.Contains(account, "NO ACKNOWLEDGED EVENT") {
+					c.t.Errorf("the account must name the erasure, and see no other loss:\n%s", account)
 				}
 				c.acceptRestore()
 				c.expect("0:a=1 2:b=1")
