@@ -5,6 +5,7 @@ package query
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"regexp"
@@ -21,6 +22,7 @@ const maxExactFloat, maxExactDouble = 1 << 24, 1 << 53
 var (
 	integerType = regexp.MustCompile(`^U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)$`)
 	plainNumber = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d{1,3})?$`)
+	numberCast  = regexp.MustCompile(`(?is)^(::|(try_)?cast\b.*\bas\s)\s*(\w*int\w*|long|short|signed|dec\w*|numeric|float\d?|real|double)\b[^:]*$`)
 	// These match what a date has no room for, and a timestamp.
 	timeOfDay       = regexp.MustCompile(`\d[ T][0:.]*[1-9]`)
 	finerThanMicros = regexp.MustCompile(`:\d\d\.\d{6}0*[1-9]`)
@@ -32,16 +34,33 @@ type casts struct {
 	fromText          bool // to numbers
 }
 
-// A cast is a node of a plan, if its Type says so.
-type cast struct {
+// An expression is a node of a plan.
+type expression struct {
 	Type     string
-	To       castType `json:"return_type"`
-	Children []struct {
-		Type   string
-		From   castType `json:"return_type"`
-		At     uint64   `json:"query_location"`
-		Length uint64   `json:"query_location_length"`
+	Alias    string
+	Name     struct{ Path []string } `json:"qname"`
+	Result   castType                `json:"return_type"`
+	At       uint64                  `json:"query_location"`
+	Length   uint64                  `json:"query_location_length"`
+	Children []expression
+}
+
+// text returns the part of the statement that x came from, or "".
+func (x expression) text(statement string) string {
+	if x.At >= uint64(len(statement)) {
+		return ""
 	}
+	return statement[x.At:min(x.At+x.Length, uint64(len(statement)))]
+}
+
+// isCell reports whether x is a typed column of t, or a member of one.
+func (x expression) isCell(t *table) bool {
+	extracts := slices.Contains(x.Name.Path, "struct_extract") || slices.Contains(x.Name.Path, "array_extract")
+	if extracts && len(x.Children) > 0 {
+		return x.Children[0].isCell(t)
+	}
+	c := columnNamed(t.columns, x.Alias)
+	return x.Type == "BOUND_REF" && c != nil && !strings.HasPrefix(c.Name, column.OwnPrefix)
 }
 
 type castType struct {
@@ -49,8 +68,8 @@ type castType struct {
 	Info struct{ Scale int64 } `json:"type_info"`
 }
 
-// castsOf needs stand-ins for the statement's tables. It refuses one with a constant that would be rounded.
-func (e *Engine) castsOf(ctx context.Context, statement string) (found casts, _ error) {
+// castsOf needs stand-ins for the statement's tables. It refuses one that rounds where no row could be checked for that.
+func (e *Engine) castsOf(ctx context.Context, t *table, statement string) (found casts, _ error) {
 	rows, err := e.conn.QueryContext(ctx, `
 		SELECT value::VARCHAR FROM json_tree(json_serialize_plan(`+literal(statement)+`, optimize := false, skip_null := true, skip_empty := true))
 		WHERE type = 'OBJECT' AND (value->>'type') = 'OPERATOR_CAST'`)
@@ -58,33 +77,44 @@ func (e *Engine) castsOf(ctx context.Context, statement string) (found casts, _ 
 		return found, err
 	}
 	defer rows.Close()
-	// Whoever casts text has said what it means.
-	isExplicit := strings.Contains(statement, "::") || hasWord(statement, "cast") || hasWord(statement, "try_cast")
 	for rows.Next() {
 		var text []byte
-		var c cast
+		var cast expression
 		if err := rows.Scan(&text); err != nil {
 			return found, err
 		}
-		if err := json.Unmarshal(text, &c); err != nil {
+		if err := json.Unmarshal(text, &cast); err != nil {
 			return found, err
 		}
-		for _, child := range c.Children {
-			isExact := integerType.MatchString(child.From.ID) || child.From.ID == "DECIMAL"
-			switch {
-			case child.Type == "VALUE_CONSTANT":
-				if child.At < uint64(len(statement)) && c.To.rounds(statement[child.At:min(child.At+child.Length, uint64(len(statement)))]) {
-					return found, fmt.Errorf("a constant of the condition would be rounded to %s, and could match other people's events; compare text in _kafka_original instead", c.To.ID)
-				}
-			case isExact:
-				found.toDouble = found.toDouble || c.To.ID == "DOUBLE"
-				found.toFloat = found.toFloat || c.To.ID == "FLOAT"
-			case child.From.ID == "VARCHAR" && !isExplicit:
-				found.fromText = found.fromText || integerType.MatchString(c.To.ID) || slices.Contains([]string{"DECIMAL", "FLOAT", "DOUBLE"}, c.To.ID)
+		for _, child := range cast.Children {
+			if err := found.note(cast, child, t, statement); err != nil {
+				return found, err
 			}
 		}
 	}
 	return found, rows.Err()
+}
+
+func (k *casts) note(cast, child expression, t *table, statement string) error {
+	from, to := child.Result.ID, cast.Result.ID
+	toNumber := integerType.MatchString(to) || slices.Contains([]string{"DECIMAL", "FLOAT", "DOUBLE"}, to)
+	// A cast that DuckDB adds has the place of what it converts. Whoever writes one has said what the text means.
+	isWritten := numberCast.MatchString(cast.text(statement)) && cast.text(statement) != child.text(statement)
+	switch {
+	case child.Type == "VALUE_CONSTANT":
+		if cast.Result.rounds(child.text(statement)) {
+			return fmt.Errorf("a constant of the condition would be rounded to %s, and could match other people's events; compare text in _kafka_original instead", to)
+		}
+	case integerType.MatchString(from) || from == "DECIMAL":
+		k.toDouble = k.toDouble || to == "DOUBLE"
+		k.toFloat = k.toFloat || to == "FLOAT"
+	case from != "VARCHAR" || !toNumber || isWritten:
+	case child.isCell(t):
+		k.fromText = true
+	default:
+		return errors.New("the condition compares text with a number, so '017' and '16.6' would equal 17; put the number in quotes, or cast the text")
+	}
+	return nil
 }
 
 // rounds reports whether a constant, as it is written, would become another value.

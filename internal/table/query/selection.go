@@ -93,7 +93,7 @@ func (e *Engine) newSelector(ctx context.Context, name, condition string) (_ *se
 	if s.table == nil {
 		return nil, fmt.Errorf("there is no topic %q", name)
 	}
-	if s.casts, err = e.castsOf(ctx, statement); err != nil {
+	if s.casts, err = e.castsOf(ctx, s.table, statement); err != nil {
 		return nil, err
 	}
 	s.findTerms(alternatives)
