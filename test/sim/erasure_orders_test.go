@@ -120,17 +120,21 @@ func TestNeitherErasedNorDeletedEventsAreSalvaged(t *testing.T) {
 		must(0, must(admin.DeleteRecords(c.t.Context(), kadm.Offsets{name: {0: {Topic: name, At: 1}}})).Error())
 	}
 	for name, test := range map[string]struct {
-		topic  string
-		remove func(*clerk, string)
-	}{"erased from a later topic": {"later", erased}, "deleted from a later topic": {"later", deleted}, "deleted": {ledgerTopic, deleted}} {
+		topic, bystander string
+		remove           func(*clerk, string)
+	}{
+		"erased from a later topic": {"later", "other", erased}, "erased beside a later topic": {"later", "last", erased},
+		"deleted beside a later topic": {"later", "last", deleted}, "deleted": {ledgerTopic, "last", deleted},
+	} {
 		t.Run(name, func(t *testing.T) {
 			withClerk(t, time.Hour, uncompacted, func(c *clerk) {
 				ctx := c.t.Context()
 				c.create(topic.Spec{Name: "other", Partitions: 1})
 				old := c.backUp()
 				c.create(topic.Spec{Name: "later", Partitions: 1})
+				c.create(topic.Spec{Name: "last", Partitions: 1})
 				client := c.newClient()
-				must(0, client.ProduceSync(ctx, &kgo.Record{Topic: test.topic, Key: []byte(c.person)}, &kgo.Record{Topic: "other", Key: []byte("innocent")}).FirstErr())
+				must(0, client.ProduceSync(ctx, &kgo.Record{Topic: test.topic, Key: []byte(c.person)}, &kgo.Record{Topic: test.bystander, Key: []byte("innocent")}).FirstErr())
 				client.Close()
 				test.remove(c, test.topic)
 				c.end()

@@ -24,9 +24,7 @@ func (b *builder) readOrders(ctx context.Context) error {
 	err := erasure.EachOrder(ctx, b.store, erasure.OpenFolder, nil, func(o erasure.Order) error {
 		b.orders[o.TopicID] = append(b.orders[o.TopicID], o)
 		found[o.ID] = true
-		for _, r := range erasure.Banned([]erasure.Order{o}) {
-			b.banSalvage(o.TopicID, r.Partition, o.Generation())
-		}
+		b.banErased(o)
 		return nil
 	})
 	if err != nil {

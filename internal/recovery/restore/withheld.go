@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -26,11 +27,13 @@ type topicPartition struct {
 // bans have the newest generation whose blocks may have such events.
 type bans struct {
 	placed map[topicPartition]cluster.Generation
-	// unplaced is for all partitions whose slots the log objects do not tell. It counts only with anyUnplaced.
+	slots  map[laneSlot]cluster.Generation // that orders and starts tell
+	// unplaced is for all partitions whose slots nothing tells. It counts only with anyUnplaced.
 	unplaced    cluster.Generation
 	anyUnplaced bool
 
-	starts map[topicPartition]start // the highest that any object has
+	starts map[topicPartition]start    // the highest that any object has
+	places map[topicPartition]laneSlot // as those objects tell them
 }
 
 // A start is a partition's log start offset, which no block reaches below that was uploaded after a generation.
@@ -40,7 +43,29 @@ type start struct {
 }
 
 func newBans() bans {
-	return bans{placed: map[topicPartition]cluster.Generation{}, starts: map[topicPartition]start{}}
+	return bans{slots: map[laneSlot]cluster.Generation{}, placed: map[topicPartition]cluster.Generation{}, starts: map[topicPartition]start{}, places: map[topicPartition]laneSlot{}}
+}
+
+// banErased goes by an order's slots, unless a restore may have given its partitions new ones.
+func (b *builder) banErased(o erasure.Order) {
+	if len(o.Slots) == 0 || o.Epoch != b.Root.Cluster.Epoch {
+		for _, r := range erasure.Banned([]erasure.Order{o}) {
+			b.banSalvage(o.TopicID, r.Partition, o.Generation())
+		}
+		return
+	}
+	for id, slots := range o.Slots {
+		for slot := range lane.Slot(lane.Slots) {
+			if slots.Has(slot) {
+				b.banSlot(laneSlot{id, slot}, o.Generation())
+			}
+		}
+	}
+}
+
+// banSlot is banSalvage for a partition whose slot is known.
+func (b *builder) banSlot(at laneSlot, through cluster.Generation) {
+	b.bans.slots[at] = max(b.bans.slots[at], through+namingLag)
 }
 
 // banSalvage withholds a partition's blocks up to a generation.
@@ -58,6 +83,9 @@ func (b *builder) banSalvage(id topic.ID, partition int32, through cluster.Gener
 // mayHoldErased reports whether events may have been erased or deleted from a block's slot after its upload.
 func (b *builder) mayHoldErased(segment string, id lane.ID, slot lane.Slot) bool {
 	uploaded, _ := cluster.GenerationOf(segment)
+	if through, isBanned := b.bans.slots[laneSlot{id, slot}]; isBanned && uploaded <= through {
+		return true
+	}
 	// A revived partition's slot need not be the one that it had.
 	for _, tenant := range b.logged.Tenants(id) {
 		if tenant.Slots().Has(slot) {
@@ -71,7 +99,14 @@ func (b *builder) mayHoldErased(segment string, id lane.ID, slot lane.Slot) bool
 }
 
 // noteStarts takes those of an object. The caller holds b.mu.
-func (b *builder) noteStarts(id topic.ID, object string, starts index.Offsets) {
+func (b *builder) noteStarts(id topic.ID, object string, starts index.Offsets, shares []topic.Share) {
+	for _, share := range shares {
+		for partition, slot := range share.Partitions() {
+			if starts.At(partition) > 0 {
+				b.bans.places[topicPartition{id, partition}] = laneSlot{share.Lane, slot}
+			}
+		}
+	}
 	written, _ := cluster.GenerationOf(object)
 	for partition, offset := range starts {
 		at := topicPartition{id, int32(partition)}
@@ -115,7 +150,12 @@ func (b *builder) banDeleted(ctx context.Context) error {
 		}
 	}
 	for at, s := range b.bans.starts {
-		b.banSalvage(at.topic, at.partition, s.since)
+		// A restore that is passed over may have given a partition another slot.
+		if place, known := b.bans.places[at]; known && len(b.passedOver) == 0 {
+			b.banSlot(place, s.since)
+		} else {
+			b.banSalvage(at.topic, at.partition, s.since)
+		}
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/test/golden"
 )
@@ -64,7 +65,7 @@ func keepsItsForm[T any](t *testing.T, name string, format envelope.Format, valu
 func TestStoredFormsStayReadable(t *testing.T) {
 	request := Request{ID: "g1", Topic: "t", TopicID: topic.ID{1}, User: "ana", Events: 3, RequestedMs: 4, KeepSnapshots: true}
 	receipt := Receipt{Request: request, Stage: Hidden, Left: 1, HiddenMs: 5, ExpectedMs: 7, GoneMs: 6, Why: "why"}
-	keepsItsForm(t, "order.v1", orderFormat, Order{request, Set{{0, 0, 1}, {7, 1 << 40, 1<<40 + 2}}, Set{{7, 0, 9}}})
+	keepsItsForm(t, "order.v1", orderFormat, Order{Request: request, Offsets: Set{{0, 0, 1}, {7, 1 << 40, 1<<40 + 2}}, Expired: Set{{7, 0, 9}}})
 	keepsItsForm(t, "receipt.v1", receiptFormat, receipt)
 	keepsItsForm(t, "copies.v1", copiesFormat, []string{"a", "b"})
 	keepsItsForm(t, "record.v1", recordFormat, Record{
@@ -74,6 +75,7 @@ func TestStoredFormsStayReadable(t *testing.T) {
 	request.Gaps = Gaps{Unsure: 8, Warned: true, Unmatched: 10, Excused: 9}
 	receipt.Request = request
 	keepsItsForm(t, "order.v2", orderFormat, Order{Request: request, Offsets: Set{{0, 0, 1}}})
+	keepsItsForm(t, "order-with-slots.v2", orderFormat, Order{Request: request, Offsets: Set{{0, 0, 1}}, Slots: map[lane.ID]lane.SlotSet{3: 4}, Epoch: 1})
 	keepsItsForm(t, "receipt.v2", receiptFormat, receipt)
 	keepsItsForm(t, "record.v2", recordFormat, Record{Receipt: receipt, Epoch: 1})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -32,6 +33,19 @@ type Order struct {
 	Offsets Set `json:"offsets"`
 	// Expired are the offsets that the table had let go by then. No search could see their events, and older objects may still have them.
 	Expired Set `json:"expired,omitempty"`
+	// Slots are where the partitions of both were in Epoch. They tell a restore that lacks the topic which blocks are its. Level 6 stored none.
+	Slots map[lane.ID]lane.SlotSet `json:"slots,omitempty"`
+	Epoch uint16                   `json:"epoch,omitempty"`
+}
+
+// Place sets o's Slots and Epoch.
+func (o *Order) Place(t *topic.Topic, epoch uint16) {
+	o.Epoch = epoch
+	o.Slots = map[lane.ID]lane.SlotSet{}
+	for _, r := range Banned([]Order{*o}) {
+		id, slot := t.Place(r.Partition)
+		o.Slots[id] |= 1 << slot
+	}
 }
 
 // Banned returns the offsets at which, by some Orders, no file that is made from older objects may have a row.

@@ -267,7 +267,7 @@ func (e *Edit) Write(ctx context.Context) (*Root, error) {
 		if e.copyStarts || root.startsCopy != nil {
 			root.startsCopy = e.starts
 		}
-		uploads[root.Starts] = encodeStarts(e.starts)
+		uploads[root.Starts] = encodeStarts(e.starts, e.shares)
 		uploads[root.SpareStarts()] = uploads[root.Starts]
 		e.reader.cache.Put(cacheKey{object: root.Starts}, &page{ends: e.starts})
 	}

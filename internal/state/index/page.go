@@ -14,7 +14,7 @@ import (
 
 var (
 	pageFormat   = envelope.Format{Tag: "IP", Version: 4, Oldest: 1}
-	startsFormat = envelope.Format{Tag: "IS", Version: 1}
+	startsFormat = envelope.Format{Tag: "IS", Version: 2, Oldest: 1}
 )
 
 // The sections of version 2, in a page or a proposal. One that needs none is
@@ -187,18 +187,40 @@ func (c *runCodec) read(in *envelope.Reader, timeMs int64) []Run {
 	return runs
 }
 
-func encodeStarts(starts Offsets) []byte {
-	return startsFormat.End(appendOffsets(startsFormat.Begin(nil), starts), 0)
+// encodeStarts adds the topic's shares, if they are given. They tell a restore that lacks the topic which blocks the starts are about.
+func encodeStarts(starts Offsets, shares []topic.Share) []byte {
+	if shares == nil {
+		return startsFormat.At(1).Seal(appendOffsets(nil, starts))
+	}
+	b := binary.AppendUvarint(appendOffsets(nil, starts), uint64(len(shares)))
+	for _, share := range shares {
+		b = binary.AppendUvarint(b, uint64(share.Lane))
+		b = binary.AppendUvarint(b, uint64(share.FirstSlot))
+		b = binary.AppendUvarint(b, uint64(share.Count))
+	}
+	return startsFormat.Seal(b)
 }
 
-func decodeStarts(data []byte) (Offsets, error) {
-	payload, err := startsFormat.Open(data)
+// DecodeStarts reads a starts object. It may lack the shares.
+func DecodeStarts(data []byte) (starts Offsets, shares []topic.Share, _ error) {
+	payload, version, err := startsFormat.OpenVersion(data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	in := envelope.NewReader(payload)
-	starts := readOffsets(in)
-	return starts, in.Close()
+	starts = readOffsets(in)
+	if version == 1 {
+		return starts, nil, in.Close()
+	}
+	var partition int32
+	for range in.Count() {
+		share := topic.Share{Lane: lane.ID(in.AtMost(math.MaxInt32)), FirstPartition: partition}
+		share.FirstSlot = lane.Slot(in.AtMost(lane.Slots - 1))
+		share.Count = int32(in.AtMost(lane.Slots - int64(share.FirstSlot)))
+		shares = append(shares, share)
+		partition += share.Count
+	}
+	return starts, shares, in.Close()
 }
 
 func appendOffsets(b []byte, offsets Offsets) []byte {

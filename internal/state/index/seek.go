@@ -38,7 +38,7 @@ func (r *Reader) Starts(ctx context.Context, root *Root) (Offsets, error) {
 		if err != nil {
 			return nil, err
 		}
-		starts, err := decodeStarts(data)
+		starts, _, err := DecodeStarts(data)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", root.Starts, err)
 		}
