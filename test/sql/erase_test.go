@@ -47,7 +47,7 @@ func TestAnErasuresConditionTakesExactMatchesAndCountsWhatItCannotJudge(t *testi
 		3: `{"buyer":[{"email":"ana"}],"account":3,"user_id":3,"shop":"c"}`,
 		4: `{"buyer":{"email":"ana","phone":"4"},"account":"n/a","user_id":4,"shop":"c"}`,
 		5: `ana, as text`,
-		6: `{"buyer":{"email":"cy","phone":"6","123456":1},"account":9007199254740993,"user_id":9007199254740993,"shop":"c"}`,
+		6: `{"buyer":{"email":"cy","phone":"6","123456":1},"account":6,"user_id":9007199254740993,"shop":"c"}`,
 	}[1:]...)
 	harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Key: []byte("tombstone")}).FirstErr())
 	s.await("orders", 8)
@@ -61,10 +61,10 @@ func TestAnErasuresConditionTakesExactMatchesAndCountsWhatItCannotJudge(t *testi
 		"orders.shop = 'b' OR orders::VARCHAR LIKE '%cy%'":            "2 ? 3 4 5 6",
 		"_kafka_offset = 2":                                           "2 ? ",
 		"contains(_kafka_original::VARCHAR, 'ana')":                   "0 2 3 4 5 ? ",
-		"contains(decode(_kafka_value), 'as text')":                   "5 ? 0 1",
-		"account = 1.5":                                               "0 ? 4 5 6",
-		"account IN (SELECT unnest([9007199254740993]))":              " ? 1 4 5 6",
-		"list_has_any(cards, [9007199254740993]) AND shop='a'":        " ? 1 2 3 4 5 6",
+		"contains(decode(_kafka_value), 'as text')":                   "5 ? 0 1 6",
+		"account = 1.5":                                               "0 ? 4 5",
+		"account IN (SELECT unnest([9007199254740993]))":              " ? 1 4 5",
+		"list_has_any(cards, [9007199254740993]) AND shop='a'":        " ? 1 2 3 4 5",
 		"user_id = 9007199254740993":                                  "6 ? 5",
 		"user_id = 9007199254740993e0":                                " ? 1 5 6",
 		"buyer.phone = 17":                                            "0 ? 1 2 3 5",
@@ -95,6 +95,12 @@ func TestAnErasuresConditionTakesExactMatchesAndCountsWhatItCannotJudge(t *testi
 	}
 	if !selected.Unsure.Has(0, 9) {
 		t.Errorf("a member that occurs twice is not counted in %+v", selected)
+	}
+
+	// Whatever becomes of the column, the account before this one is not taken for it.
+	send(`{"account":9007199254740993}`)
+	if selected, _ := s.Select(t.Context(), "orders", "account IN (SELECT 9007199254740993)"); selected.Sure.Has(0, 1) {
+		t.Errorf("a rounded match is among %+v", selected)
 	}
 }
 
