@@ -120,6 +120,9 @@ func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
 	harness.Must(t, registry.SetCompatibility(t.Context(), sr.SetCompatibility{Level: sr.CompatNone})[0].Err)
 	first, second := frameOf("people-key", `"string"`), frameOf("people-key", `["null","string"]`)
 	number, foreign := frameOf("people-key", `"long"`), frameOf("other-key", `["string","null"]`)
+	record := func(name string) string {
+		return frameOf("people-key", `{"type":"record","name":"`+name+`","fields":[{"name":"id","type":"long"}]}`)
+	}
 	client := c.Client()
 	for _, r := range []kgo.Record{
 		0:  {Key: []byte("ana")},
@@ -135,6 +138,8 @@ func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
 		10: {Key: []byte{}},
 		11: {Key: []byte("2"), Headers: []kgo.RecordHeader{{Key: shred.KeySchemaHeader, Value: []byte(number)}}},
 		12: {Key: []byte("cy"), Value: []byte(`{"buyer":{"email":"cy"}}`)},
+		13: {Key: []byte(record("Customer") + "\x22")},
+		14: {Key: []byte(record("Driver") + "\x22")},
 	} {
 		r.Topic = "people"
 		harness.Must(t, client.ProduceSync(t.Context(), &r).FirstErr())
@@ -159,6 +164,8 @@ func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
 	expect(true, dry("--key", fmt.Sprintf("%x", first+"\x06ana"), "--key-format", "hex"), "Found 5 events")
 	expect(true, dry("--offset", "0:2", "--whole-keys"), "Found 5 events")
 	expect(true, dry("--offset", "0:9", "--whole-keys"), "Found 1 event", "The empty key is nobody's")
+	expect(false, dry("--offset", "0:13", "--whole-keys"), "Found 1 event", "1 (0:14)")
+	expect(false, dry("--key", `{"id":17}`), "several types")
 	expect(false, dry("--key", "bo", "--allow-unmatched"), "Found 1 event", "2 (0:7 0:8)")
 	expect(false, dry("--keys-from", list, "--allow-unmatched"), "Found 1 event", "line 3 of "+list+", and it begins or ends with a space")
 	expect(false, dry("--key", "ana,2027-01-10", "--allow-unmatched"), "a row of several columns")
@@ -176,7 +183,7 @@ func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
 	expect(false, []string{"--receipt", id}, "INCOMPLETE", "hidden")
 	var left []int64
 	c.Stream("people", func(r *kgo.Record) { left = append(left, r.Offset) })
-	if got := fmt.Sprint(left); got != "[5 6 7 8 9 10 11 12]" {
+	if got := fmt.Sprint(left); got != "[5 6 7 8 9 10 11 12 13 14]" {
 		t.Errorf("the stream has the offsets %s", got)
 	}
 }

@@ -22,6 +22,7 @@ type matcher struct {
 	own, foreign *eventkey.Decoder
 	// These give the places of keys among the wanted. byDecoded has the values of those that came with a schema.
 	byBytes, byValue, byDecoded map[string][]int
+	types                       []string // of the wanted keys, or ""
 	asBytes                     bool
 	likeness                    *eventkey.Likeness
 }
@@ -62,6 +63,10 @@ func (s *server) newMatcher(ctx context.Context, t *topic.Topic, query *Query) (
 	var values [][]byte
 	for place, key := range query.Keys {
 		m.byBytes[string(key)] = append(m.byBytes[string(key)], place)
+		m.types = append(m.types, m.own.TypeOf(key, nil))
+		if place < len(query.Types) {
+			m.types[place] = query.Types[place]
+		}
 		value, form := m.own.Value(key, nil)
 		if eventkey.IsBlank(value) {
 			continue
@@ -80,6 +85,11 @@ func (s *server) newMatcher(ctx context.Context, t *topic.Topic, query *Query) (
 func (m *matcher) valueOf(event *record.Record) []byte {
 	value, _ := m.own.Value(event.Key, eventkey.HeaderOf(event.Headers))
 	return value
+}
+
+// typeOf returns that of an event's key.
+func (m *matcher) typeOf(event *record.Record) string {
+	return m.own.TypeOf(event.Key, eventkey.HeaderOf(event.Headers))
 }
 
 // match returns the places of the wanted keys that an event has. If it has none, unsure says that its key may stand for one.
@@ -102,7 +112,10 @@ func (m *matcher) match(event *record.Record) (places []int, unsure bool) {
 		places = m.byBytes[string(event.Key)]
 	}
 	if len(places) > 0 {
-		return places, false
+		// Another type may be another kind of person, or the same one renamed.
+		own := m.typeOf(event)
+		places = slices.DeleteFunc(slices.Clone(places), func(place int) bool { return own != "" && m.types[place] != "" && m.types[place] != own })
+		return places, len(places) == 0
 	}
 	if form == eventkey.Unfit || m.likeness.Resembles(value) {
 		return nil, true

@@ -3,7 +3,6 @@ package erasures
 // A search goes in short steps, and the client holds all of its state. So any broker can take the next step.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -50,10 +49,24 @@ type Query struct {
 	// Keys are those of the events that match. With none, AnyKey must be set.
 	Keys   [][]byte `json:"keys,omitempty"`
 	AnyKey bool     `json:"any_key,omitempty"`
+	// Types, if given, are those of the Keys: see eventkey.Decoder.TypeOf.
+	Types []string `json:"types,omitempty"`
 	// AsBytes says that the Keys were not given as text.
 	AsBytes bool `json:"as_bytes,omitempty"`
 	// TellKeys asks for the values of the matches' keys.
 	TellKeys bool `json:"tell_keys,omitempty"`
+}
+
+// A Match is the place of one of a Query's Keys, with the type that it has in some event.
+type Match struct {
+	Place int    `json:"place"`
+	Type  string `json:"type,omitempty"`
+}
+
+// A Key is the value and the type of an event's.
+type Key struct {
+	Value []byte `json:"value"`
+	Type  string `json:"type,omitempty"`
 }
 
 // Found is what one step has found.
@@ -63,9 +76,9 @@ type Found struct {
 	Unsure erasure.Set `json:"unsure"`
 	// Left is what the next step must look through. It may be all of Within, while the table is behind.
 	Left erasure.Set `json:"left"`
-	// Matched are the places, among the Query's Keys, of those that some event has.
-	Matched []int    `json:"matched,omitempty"`
-	Keys    [][]byte `json:"keys,omitempty"`
+	// Matched are those of the Query's Keys that some event has.
+	Matched []Match `json:"matched,omitempty"`
+	Keys    []Key   `json:"keys,omitempty"`
 	// BlankKeys is how many matches have a key that is nobody's, and so not among Keys.
 	BlankKeys int64 `json:"blank_keys,omitempty"`
 	// OldestMs and NewestMs bound the timestamps of the matches.
@@ -132,8 +145,8 @@ type step struct {
 
 	next               map[int32]record.Offset // every event before it has been seen
 	offsets, unsure    map[int32]erasure.Set
-	matched            map[int]bool    // places among Keys
-	told               map[string]bool // see TellKeys
+	matched            map[Match]bool
+	told               map[[2]string]bool // values and types: see TellKeys
 	blankKeys          int64
 	ranges, keyBytes   int
 	oldestMs, newestMs int64
@@ -142,7 +155,7 @@ type step struct {
 func (s *server) search(r *http.Request) (Found, error) {
 	st := &step{
 		server: s, oldestMs: math.MaxInt64, next: map[int32]record.Offset{},
-		offsets: map[int32]erasure.Set{}, unsure: map[int32]erasure.Set{}, matched: map[int]bool{}, told: map[string]bool{},
+		offsets: map[int32]erasure.Set{}, unsure: map[int32]erasure.Set{}, matched: map[Match]bool{}, told: map[[2]string]bool{},
 	}
 	if err := st.begin(r); err != nil {
 		return Found{}, err
@@ -193,7 +206,7 @@ func (st *step) see(partition int32, offset record.Offset, event *record.Record)
 			return
 		}
 		for _, place := range places {
-			st.matched[place] = true
+			st.matched[Match{place, st.matcher.typeOf(event)}] = true
 		}
 	}
 	st.add(st.offsets, partition, offset)
@@ -202,7 +215,7 @@ func (st *step) see(partition int32, offset record.Offset, event *record.Record)
 		st.newestMs = max(st.newestMs, event.Timestamp)
 	}
 	if st.TellKeys && event.Key != nil {
-		st.tell(st.matcher.valueOf(event))
+		st.tell(st.matcher.valueOf(event), st.matcher.typeOf(event))
 	}
 }
 
@@ -212,14 +225,15 @@ func (st *step) add(sets map[int32]erasure.Set, partition int32, offset record.O
 	st.ranges += len(sets[partition]) - len(before)
 }
 
-func (st *step) tell(value []byte) {
+func (st *step) tell(value []byte, typeName string) {
+	key := [2]string{string(value), typeName}
 	switch {
-	case st.told[string(value)]:
+	case st.told[key]:
 	case eventkey.IsBlank(value):
 		st.blankKeys++
 	default:
-		st.told[string(value)] = true
-		st.keyBytes += len(value)
+		st.told[key] = true
+		st.keyBytes += len(value) + len(typeName)
 	}
 }
 
@@ -323,11 +337,10 @@ func (st *step) found() Found {
 	}
 	found := Found{
 		Offsets: union(st.offsets), Unsure: union(st.unsure), Left: st.Within.From(st.next),
-		Matched: slices.Sorted(maps.Keys(st.matched)), BlankKeys: st.blankKeys, OldestMs: st.oldestMs, NewestMs: st.newestMs,
+		Matched: slices.Collect(maps.Keys(st.matched)), BlankKeys: st.blankKeys, OldestMs: st.oldestMs, NewestMs: st.newestMs,
 	}
 	for key := range st.told {
-		found.Keys = append(found.Keys, []byte(key))
+		found.Keys = append(found.Keys, Key{[]byte(key[0]), key[1]})
 	}
-	slices.SortFunc(found.Keys, bytes.Compare)
 	return found
 }

@@ -99,7 +99,7 @@ func (f *Found) printGaps(w io.Writer) {
 	}
 	if len(f.AlikeKeys) > 0 {
 		fmt.Fprintf(w, "warning: not erased, since their keys are only like these, or cannot be read by the topic's key schemas: %s\n", listOffsets(f.AlikeKeys))
-		fmt.Fprintln(w, "  They may be in quotes, or have more or fewer fields. Look at them, and erase the right ones by --offset.")
+		fmt.Fprintln(w, "  They may be in quotes, of another type, or have other fields. Look at them, and erase the right ones by --offset.")
 	}
 	if len(f.UnjudgedRows) > 0 {
 		fmt.Fprintf(w, "warning: not erased, since the condition reads a value that does not fit its column, or is rounded: %s\n", listOffsets(f.UnjudgedRows))

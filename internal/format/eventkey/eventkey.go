@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -31,11 +32,12 @@ const (
 type Decoder struct {
 	find     func(shred.SchemaName) *shred.KeySchema
 	decoders map[shred.SchemaName]shred.KeyDecoder
+	schemas  map[shred.SchemaName]*shred.KeySchema
 }
 
 // NewDecoder returns one for the schemas that find has. That returns nil for any other, and is asked again each time.
 func NewDecoder(find func(shred.SchemaName) *shred.KeySchema) *Decoder {
-	return &Decoder{find: find, decoders: map[shred.SchemaName]shred.KeyDecoder{}}
+	return &Decoder{find: find, decoders: map[shred.SchemaName]shred.KeyDecoder{}, schemas: map[shred.SchemaName]*shred.KeySchema{}}
 }
 
 // Among returns NewDecoder's argument for the Keys of a layout.
@@ -76,6 +78,22 @@ func (d *Decoder) Value(key, header []byte) ([]byte, Form) {
 	return valueOfJSON(text), Decoded
 }
 
+// TypeOf returns the name of a key's record or message, or "". Customer{17} and Driver{17} have one value, and are different keys.
+func (d *Decoder) TypeOf(key, header []byte) string {
+	value, form := d.Value(key, header)
+	if _, isObject := objectOf(value); form != Decoded || !isObject {
+		return ""
+	}
+	if name, _ := shred.NameInKey(key, header); d.schemas[name] != nil {
+		_, typeName, _ := strings.Cut(d.schemas[name].TypeOf(key, header), " ") // after its language
+		return typeName
+	}
+	members, _ := objectOf(key)
+	carried, _ := members[shred.SchemaMember].(map[string]any)
+	typeName, _ := carried["name"].(string)
+	return typeName
+}
+
 func (d *Decoder) decoderOf(key, header []byte) (_ shred.KeyDecoder, known bool) {
 	name, _ := shred.NameInKey(key, header)
 	decoder, known := d.decoders[name]
@@ -86,6 +104,7 @@ func (d *Decoder) decoderOf(key, header []byte) (_ shred.KeyDecoder, known bool)
 	if schema == nil {
 		return decoder, false
 	}
+	d.schemas[name] = schema
 	d.decoders[name] = shred.NewKeyDecoder(*schema)
 	return d.decoders[name], true
 }

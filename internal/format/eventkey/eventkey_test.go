@@ -76,7 +76,8 @@ func TestKeysThatMayStandForAnotherAreAlike(t *testing.T) {
 	l := NewLikeness([][]byte{[]byte("ana"), []byte(`{"id":7}`), []byte(`{"shop":"a","user":3}`)})
 	for value, want := range map[string]bool{
 		`"ana"`: true, `{"name":"ana"}`: true, `7`: true, `{"id":"7"}`: true, `{"id":7,"zone":""}`: true, `{"user":3}`: true, `{"shop":"a","user":"3"}`: true,
-		`anabel`: false, `Ana`: false, `{"id":8,"zone":""}`: false, `{"shop":"b","user":3}`: false, `{"shop":"a","till":3}`: false, `{}`: false,
+		`anabel`: false, `Ana`: false, `{"id":8,"zone":""}`: false, `{"shop":"b","user":3}`: false, `{"shop":3,"user":"a"}`: false,
+		`{"shop":"a","user_id":3}`: true, `{"shop":"a","user_id":3,"new":1}`: true, `{"shop":"a","user_id":4}`: false, `{}`: false,
 	} {
 		if l.Resembles([]byte(value)) != want {
 			t.Errorf("%s is alike: %v", value, !want)

@@ -13,21 +13,34 @@ import (
 // maxShapes bounds the sets of members that a Likeness compares by.
 const maxShapes = 16
 
+// maxRenamedMembers bounds the objects that are also compared without their members' names.
+const maxRenamedMembers = 12
+
 // A Likeness finds values that are not among some others, but may stand for one of them: 17, "17" and {"id":17} are
-// alike, and so are {"id":17} and {"id":17,"region":"eu"}. Only the topic's owner knows whether they are the same key.
+// alike, and so are {"id":17} and {"id":17,"region":"eu"}, or that and {"no":17,"region":"eu"}. Only the topic's owner knows whether they are the same key.
 type Likeness struct {
 	cores   map[string]bool
 	objects map[string][]map[string]any // by shapeOf
 	shapes  map[string][]string         // the names of their members
 	// narrowed has the objects with only the members of a smaller shape, by that. It is filled as such shapes are met.
 	narrowed map[string]map[string]bool
+	// whole has the objects by their members' values, whatever those are named. short has them by all but any one.
+	whole, short map[string][]map[string]any
 }
 
 // NewLikeness returns that of some values. It is for one goroutine.
 func NewLikeness(values [][]byte) *Likeness {
 	l := &Likeness{cores: map[string]bool{}, objects: map[string][]map[string]any{}, shapes: map[string][]string{}, narrowed: map[string]map[string]bool{}}
+	l.whole = map[string][]map[string]any{}
+	l.short = map[string][]map[string]any{}
 	for _, value := range values {
 		members, isObject := objectOf(value)
+		if all, fewer := bagsOf(members); all != "" {
+			l.whole[all] = append(l.whole[all], members)
+			for _, bag := range fewer {
+				l.short[bag] = append(l.short[bag], members)
+			}
+		}
 		l.cores[string(coreOf(value, members))] = true
 		if names, shape := shapeOf(members); isObject && (l.shapes[shape] != nil || len(l.shapes) < maxShapes) {
 			l.shapes[shape] = names
@@ -56,7 +69,38 @@ func (l *Likeness) Resembles(value []byte) bool {
 			return true
 		}
 	}
-	return false
+	return l.mayBeRenamed(members)
+}
+
+// mayBeRenamed reports whether one of l's objects has the same values under other names, with up to one member more or fewer.
+func (l *Likeness) mayBeRenamed(members map[string]any) bool {
+	agrees := func(other map[string]any) bool {
+		for name := range members {
+			if _, isShared := other[name]; isShared && narrow(members, []string{name}) != narrow(other, []string{name}) {
+				return false
+			}
+		}
+		return true
+	}
+	all, fewer := bagsOf(members)
+	hasOne := func(bag string) bool { return slices.ContainsFunc(l.whole[bag], agrees) }
+	return hasOne(all) || slices.ContainsFunc(l.short[all], agrees) || slices.ContainsFunc(fewer, hasOne)
+}
+
+// bagsOf spells the values of an object's members in order, and again without each one.
+func bagsOf(members map[string]any) (all string, fewer []string) {
+	if len(members) > maxRenamedMembers {
+		return "", nil
+	}
+	var values []string
+	for name := range members {
+		values = append(values, narrow(members, []string{name})+"\x00")
+	}
+	slices.Sort(values)
+	for i := 0; i < len(values) && len(values) > 1; i++ {
+		fewer = append(fewer, strings.Join(slices.Concat(values[:i], values[i+1:]), ""))
+	}
+	return strings.Join(values, ""), fewer
 }
 
 // ResemblesFramed is Resembles for a key whose schema nobody has. It reads the key as JSON, and as an Avro string.
