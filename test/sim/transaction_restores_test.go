@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/restore"
 	"github.com/tarnhq/tarn/internal/state/cataloglog"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -231,5 +233,35 @@ func TestARestoreBesideAnErasureKeepsTheRestOfItsBlock(t *testing.T) {
 		c.expect("0:a=1 2:b=1 3:c=1 4:d=1")
 		accept()
 		c.expect("0:a=1 2:b=1 3:c=1 4:d=1")
+	})
+}
+
+// Another producer's events come before the transaction's in their block.
+func TestARestoreBesideAnErasureKeepsTheWholeBlockOfAnOpenTransaction(t *testing.T) {
+	withClerk(t, time.Minute, uncompacted, func(c *clerk) {
+		ctx := c.t.Context()
+		c.compactors()[0].process().kill()
+		plain := c.newClient(kgo.DisableIdempotentWrite(), kgo.MaxProduceRequestsInflightPerBroker(100), kgo.ProducerLinger(0))
+		defer plain.Close()
+		open := c.newClient(kgo.TransactionalID("open"), kgo.TransactionTimeout(15*time.Minute))
+		defer open.Close()
+		must(0, open.BeginTransaction())
+		const others = 400
+		for i := range others {
+			plain.Produce(ctx, &kgo.Record{Topic: ledgerTopic, Value: []byte("a")}, nil)
+			if i == others/4 {
+				open.Produce(ctx, &kgo.Record{Topic: ledgerTopic, Value: []byte("a")}, nil)
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+		must(0, errors.Join(plain.Flush(ctx), open.Flush(ctx)))
+		c.write("P=1")
+		erasing := c.order()
+
+		_, accept := c.restoreReadOnly(c.t)
+		accept()
+		must(0, open.EndTransaction(ctx, kgo.TryCommit))
+		c.await(erasing, erasure.Hidden)
+		c.wantRead(c.t, kgo.ReadCommitted(), ledgerTopic, "a"+strings.Repeat(" a", others))
 	})
 }
