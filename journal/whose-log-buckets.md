@@ -31,12 +31,18 @@ The deed of a takeover keeps the *recorded* names, and the given ones come only 
 
 Deeds are under `restores/` and not `cluster/`. Nodes list that folder ten times a second, and a bucket that has lost its marks must still be joined in order to be repaired.
 
+## Wrong guesses
+
+Independent testing of the first version found two, each of which shut the living cluster out of its log buckets.
+
+- That the newest deed in the main bucket could vouch for the address. A rehearsal leaves the copy one of its own. Only the deed that the log buckets name counts.
+- That log buckets without a deed could pass, since level 6 had none. The new release is just what an operator rehearses with before an upgrade. They now need the flag.
+
 ## The cost
 
 A node with log buckets makes one more GET, listing and PUT as it starts, and each pass of the sweep lists the log buckets' marks. A restore through an address that no node has used now needs the flag. Acknowledgements are untouched.
 
 ## What is left
 
-- A bucket of level 6 has no deed until it is upgraded, so a restore on its copy is not refused.
 - A copy that is reached under the very same host name, port and bucket name, on another network, passes for the original.
 - A broker of the original that is running when somebody wrongly says `--old-bucket-gone` goes on writing until it restarts.

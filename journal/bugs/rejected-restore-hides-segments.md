@@ -13,3 +13,5 @@
 **The cost.** Such a restore holds a frozen writer only by its links and its lease, if its log buckets return. That was so before, since the writer never asked the main bucket.
 
 **Shown by** `TestARestoreThatLackedTheLogBucketsHidesNoSegmentFromTheNext`.
+
+**A second way.** Independent testing of this fix ran the restore again in the same catalog. It printed the first account and read nothing, so accepting it lost all ten events. A waiting restore whose account has damage is now done again, which takes as long as the first. `TestARestoreThatIsRunAgainReadsWhatItLacked` shows that.

@@ -211,7 +211,7 @@ func (s *scene) loseCatalog() {
 	restore(s.t, s.Cluster)
 }
 
-func restore(t *testing.T, c *harness.Cluster) {
+func restore(t *testing.T, c *harness.Cluster, flags ...string) {
 	t.Helper()
 	run := func(args ...string) string {
 		info := c.Info()
@@ -221,7 +221,7 @@ func restore(t *testing.T, c *harness.Cluster) {
 		command.Env = append(command.Env, "TARN_S3_ACCESS_KEY="+info.S3.AccessKey, "TARN_S3_SECRET_KEY="+info.S3.SecretKey)
 		return harness.Output(t, command)
 	}
-	account := run("restore", "--quiet-for", "1s", "--old-nodes-stopped")
+	account := run(append([]string{"restore", "--quiet-for", "1s", "--old-nodes-stopped"}, flags...)...)
 	if strings.Contains(account, "DAMAGE") {
 		t.Errorf("the restore tells of damage:\n%s", account)
 	}

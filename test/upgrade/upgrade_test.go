@@ -123,7 +123,7 @@ func TestAnEarlierReleasesBackupsAreRestoredAtTheNewestLevel(t *testing.T) {
 			c := harness.Start(t, harness.Options{NoBrokers: true, Secure: true, StoreProfile: "none", Unmigrated: true, Prepare: func(dir string) error {
 				return errors.Join(unpack(archiveOf(release), dir), os.RemoveAll(filepath.Join(dir, "catalog-0")))
 			}})
-			restore(t, c)
+			restore(t, c, "--old-bucket-gone") // it matters only with the log buckets of level 6
 			s := serve(t, c)
 			s.wantMigratedFrom(recorded)
 			s.wantEverything()

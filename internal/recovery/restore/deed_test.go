@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -66,10 +67,56 @@ func TestARestoreOnACopyLeavesTheOriginalsLogBucketsAlone(t *testing.T) {
 		cfg.Store = copied
 		w.Must(Accept(w.ctx, cfg.Catalog, copied, token(must(Run(w.ctx, cfg)))))
 
+		// The copy has a deed of its own now, which is good for nothing.
+		again := w.restoring(buckets.beside(copied))
+		again.OtherLogBuckets = true
+		if _, err := Run(w.ctx, again); !errors.Is(err, cluster.ErrMayBeACopy) {
+			t.Errorf("after the rehearsal: %v", err)
+		}
+
 		if after := fmt.Sprint(buckets[0].Store.(*objstore.Memory).Objects("")); after != before {
 			t.Errorf("a log bucket had %s, and has %s", before, after)
 		}
 		must(cluster.Join(w.ctx, w.Catalog, buckets.beside(w.Store)))
+	})
+}
+
+func TestLogBucketsOfLevel6AreRestoredOnlyOnTheOperatorsWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		store := newLogBuckets("log-").beside(w.Store)
+		must(store.Log().Repair(w.ctx, w.Cluster.Identity().ID))
+		must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{cluster.PutLogBuckets(store)}}))
+		_, _, err := cataloglog.Save(w.ctx, must(backup.Visit(w.ctx, w.Catalog, store)), store)
+		w.Must(err)
+
+		cfg := w.restoring(store)
+		if _, err := Run(w.ctx, cfg); !errors.Is(err, cluster.ErrMayBeACopy) {
+			t.Errorf("without it: %v", err)
+		}
+		cfg.OldBucketGone = true
+		if account := must(Run(w.ctx, cfg)); strings.Contains(account, damageHeading) {
+			t.Error(account)
+		}
+	})
+}
+
+func TestARestoreThatIsRunAgainReadsWhatItLacked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		store := newLogBuckets("log-").beside(w.Store)
+		w.moveToStore(store)
+		cfg := w.restoring(newLogBuckets("log-").beside(w.Store))
+		first := must(Run(w.ctx, cfg))
+
+		cfg.Store = store
+		second := must(Run(w.ctx, cfg))
+		if !strings.Contains(first, damageHeading) || strings.Contains(second, damageHeading) {
+			t.Errorf("with empty log buckets:\n%s\nand with the cluster's:\n%s", first, second)
+		}
+		if third := must(Run(w.ctx, cfg)); third != second {
+			t.Errorf("one that lacked nothing was done again:\n%s", third)
+		}
 	})
 }
 

@@ -28,7 +28,9 @@ func (w *world) withOneThinSegment() (_ objstore.Store, name string) {
 	w.Must(buckets[0].Store.Put(w.ctx, name, must(w.Store.Get(w.ctx, name, objstore.Whole))))
 	w.Must(w.Store.Delete(w.ctx, name))
 	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{cluster.PutLogBuckets(store)}}))
-	_, _, err := cataloglog.Save(w.ctx, must(backup.Visit(w.ctx, w.Catalog, store)), store)
+	member := must(backup.Visit(w.ctx, w.Catalog, store))
+	w.Must(member.KeepDeed(w.ctx))
+	_, _, err := cataloglog.Save(w.ctx, member, store)
 	w.Must(err)
 	return store, name
 }

@@ -97,10 +97,13 @@ func (d Deed) putAddresses(ctx context.Context, store objstore.Store, addresses 
 	return puts.Wait()
 }
 
-// checkAddress returns ErrMayBeACopy if the deed has addresses, and none is the store's.
+// checkAddress returns ErrMayBeACopy unless one of the deed's addresses is the store's.
 func (d Deed) checkAddress(ctx context.Context, store objstore.Store) error {
+	if d == "" {
+		return fmt.Errorf("format level 6 did not record its address: %w", ErrMayBeACopy)
+	}
 	objects, err := listFolder(ctx, store, d.addressFolder())
-	if err != nil || len(objects) == 0 {
+	if err != nil {
 		return err
 	}
 	var known []string
@@ -184,7 +187,8 @@ func ReadTitle(ctx context.Context, store objstore.Store, cluster string) (Title
 	if title.Doubt != nil || !owner.Claimed {
 		return title, nil
 	}
-	title.Doubt = newest.checkAddress(ctx, store)
+	// A newer deed that they do not name may be a copy's own, from a rehearsal.
+	title.Doubt = named.checkAddress(ctx, store)
 	if title.Doubt != nil && !errors.Is(title.Doubt, ErrMayBeACopy) {
 		return Title{}, title.Doubt
 	}
@@ -212,7 +216,7 @@ func putDeed(ctx context.Context, store objstore.Store, cluster string, names, a
 		return err
 	}
 	deed := max(listed, Deed(owner.Deed)).next()
-	// The addresses come first, since a deed without any is good everywhere.
+	// The addresses come first, since a deed without any is good nowhere.
 	if err := deed.putAddresses(ctx, store, addresses); err != nil {
 		return err
 	}
