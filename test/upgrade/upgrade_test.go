@@ -123,7 +123,11 @@ func TestAnEarlierReleasesBackupsAreRestoredAtTheNewestLevel(t *testing.T) {
 			c := harness.Start(t, harness.Options{NoBrokers: true, Secure: true, StoreProfile: "none", Unmigrated: true, Prepare: func(dir string) error {
 				return errors.Join(unpack(archiveOf(release), dir), os.RemoveAll(filepath.Join(dir, "catalog-0")))
 			}})
-			restore(t, c, "--old-bucket-gone") // it matters only with the log buckets of level 6
+			var flags []string
+			if len(c.Info().S3.LogBuckets) > 0 {
+				flags = []string{"--old-bucket-gone"} // level 6 did not record the bucket's address
+			}
+			restore(t, c, flags...)
 			s := serve(t, c)
 			s.wantMigratedFrom(recorded)
 			s.wantEverything()

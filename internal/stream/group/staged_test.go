@@ -222,6 +222,20 @@ func TestAGroupKeepsTheOffsetsOfAnOpenTransaction(t *testing.T) {
 		time.Sleep(3 * b.cfg.Retention)
 		w.ledger.end(open, lane.Committed)
 		w.expect(b, 5)
+
+		// A deletion leaves what it would have left just after the commit.
+		open = w.ledger.begin()
+		w.expectOutcome(w.tryStaging(b, open, outside, 6), nil)
+		w.expectOutcome(must(b.DeleteOffsets(w.Context(), "g", b.connect(), []Partition{t0}))[0], nil)
+		w.ledger.end(open, lane.Committed)
+		w.expect(b, -1)
+
+		// One that has just ended is in nobody's way.
+		w.transact(b, outside, 7, lane.Committed)
+		w.expectOutcome(must(b.DeleteOffsets(w.Context(), "g", b.connect(), []Partition{t0}))[0], nil)
+		w.expect(b, -1)
+		w.transact(b, outside, 8, lane.Aborted)
+		w.expectOutcome(b.Delete(w.Context(), "g", b.connect()), nil)
 	})
 }
 
