@@ -21,4 +21,7 @@ Until it has, the seat's calls are not judged either: a stall makes them slow to
 
 On real processes the first took 1.1 to 1.9 s before. The last is at the edge of what counts at light load. A frozen seat, and a slow way to the store or the catalog, are found as soon as ever.
 
+**What remains.** With the race detector on five cores, the healthy cluster's test passed 8 times of 8 with one cluster at a time. With two at once, beside other programs, 2 of 6 clusters swapped a seat whose requests
+had really waited for seconds, at 309 ms. The spare shared those cores, so that swap cures nothing.
+
 **Tests:** `TestABurstOfLateTimersCostsNoSeat`, `TestTimersThatWereLateBeforeAnyRequestCameCostNoSeat`.

@@ -27,4 +27,7 @@ The median event took 8 to 13 s at 3 s. At 4 s it took 10 to 19, and in one run 
 **Cost.** If a store turns from late to hanging, producers hear of it after up to 24 s, where it was 8. On a late store a paused writer holds up its mates for up to 12 s, where it was 3.
 Beyond 5 s no lease check covers a PUT, and each takes up to three trips for that alone; this was not run.
 
+**Still open,** from independent testing of the fix. A broker's restart on such a store stopped all zones for over 30 s in 3 of 8 runs; a new process knows no delay, which may be the cause.
+The timeouts of groups and transactions are still fixed, so at 5 s no transaction with offsets ends.
+
 **Tests:** `TestTheStreamGoesOnInThreeZonesWhileEveryRequestToTheStoreIsLate`, `TestTheLeaseCostsAPutOneTripAtMostOnALateStore`, `TestTimeoutsGrowOnlyWhileTheStoreKeepsAnsweringLate`.

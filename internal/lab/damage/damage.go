@@ -81,9 +81,6 @@ const (
 // Flips are the likeliest to go unnoticed, so they are half of all.
 var harms = []Harm{Flip, Flip, Truncate, Lose}
 
-// harmsThatKeepTheName destroy as much.
-var harmsThatKeepTheName = []Harm{Flip, Flip, Truncate, Truncate}
-
 // edgeBytes is how much of an object's start or end counts as its header or footer.
 const edgeBytes = 512
 

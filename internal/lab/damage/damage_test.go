@@ -91,40 +91,6 @@ func TestProducersMayBeLostWithASavedTrailerOnlyOnceItsSegmentIsSwept(t *testing
 	}
 }
 
-func TestAnySegmentMayVanishButThatOfTheLastCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v, _ := newVandal(t, "")
-		const band lane.Band = 0
-		names := []string{segment.Name("earlier"), segment.Name("last")}
-		entry := band.Opener(nil, 0, 0)
-		for _, name := range names {
-			state := lane.NewState(band.FirstLane())
-			state.Head = entry.Position
-			state.Ends = entry.Ends(state.Lane)
-			offer := lane.Offer{Block: segment.Ref{Segment: name}, Batches: []lane.Batch{{Producer: record.NoProducer, Count: 1}}}
-			entries, _ := state.Sequence([]lane.Offer{offer}, nil, 0)
-			entry = must(entry.Claim(0, name, 0, entries))
-			put := catalog.Put(band.Key(entry.Position), entry.Encode())
-			must(v.config.Catalog.(catalog.Catalog).Commit(t.Context(), catalog.Txn{Then: []catalog.Op{put}}))
-		}
-
-		vanished := map[string]bool{}
-		for _, name := range slices.Repeat(names, 40) {
-			must(0, v.config.Store.Put(t.Context(), name, []byte("sound")))
-			v.objects[name] = &victim{kind: Segment, forGood: true}
-			v.strike(t.Context(), name)
-			left, err := v.config.Store.Get(t.Context(), name, objstore.Whole)
-			vanished[name] = vanished[name] || err != nil
-			if string(left) == "sound" {
-				t.Fatalf("%s was not damaged", name)
-			}
-		}
-		if !vanished[names[0]] || vanished[names[1]] {
-			t.Errorf("vanished: %v", vanished)
-		}
-	})
-}
-
 func TestAnEventWasInAHoleOnlyIfTheDestroyedBytesSaySo(t *testing.T) {
 	stored, other := larkfield.ID{Producer: 1, N: 35}, larkfield.ID{Producer: 1, N: 36}
 	header := new(larkfield.Source).Make(larkfield.NewFeed(larkfield.Topics(1)[2], 1, 1), stored, 1).Headers[0]

@@ -3,6 +3,7 @@ package damage
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -130,11 +131,15 @@ func (v *Vandal) hasDamagedProducersOf(ctx context.Context, name string) bool {
 	if KindOf(name) != Segment || !v.hasDamaged(pointer.Saved()) {
 		return false
 	}
-	// Other faults may have stopped the store. Only an answer shows that the segment is still there.
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	_, err := v.config.Store.Get(ctx, name, objstore.Range{Length: 1})
-	return err != nil
+	// Other faults may have stopped the store, and only an answer tells.
+	for {
+		asking, cancel := context.WithTimeout(ctx, callTimeout)
+		_, err := v.config.Store.Get(asking, name, objstore.Range{Length: 1})
+		cancel()
+		if swept := errors.Is(err, objstore.ErrNotFound); swept || err == nil || !sleep(ctx, retryPause) {
+			return swept
+		}
+	}
 }
 
 func (v *Vandal) hasDamaged(name string) bool {

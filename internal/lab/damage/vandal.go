@@ -13,7 +13,6 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/state/copies"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -91,6 +90,7 @@ type victim struct {
 	// forGood says that it will not be put back, whatever comes of that.
 	forGood bool
 	damaged bool // and not put back since
+	deleted bool // that was the damage
 }
 
 // A Report counts what was done.
@@ -235,11 +235,7 @@ func (v *Vandal) choose() string {
 // while, or when traffic ends.
 func (v *Vandal) strike(traffic context.Context, name string) {
 	ctx := context.WithoutCancel(traffic)
-	choices := harms
-	if KindOf(name) == Segment && v.isOfLastCommit(ctx, name) {
-		choices = harmsThatKeepTheName
-	}
-	target, wait := v.spoilObject(ctx, name, choices)
+	target, wait := v.spoilObject(ctx, name, harms)
 	if target != nil && target.kind == Segment && target.forGood {
 		v.loseCopies(ctx, name)
 	}
@@ -247,29 +243,6 @@ func (v *Vandal) strike(traffic context.Context, name string) {
 		sleep(traffic, wait)
 		_ = v.putBack(ctx, name) // or else it is done after a repair
 	}
-}
-
-// isOfLastCommit reports whether a segment may be among those of the catalog's newest claims. A bucket without its name
-// looks like one that was rolled back. If no node runs then, none starts until an operator acts, which has a test of its own.
-func (v *Vandal) isOfLastCommit(ctx context.Context, name string) bool {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	view, err := v.config.Catalog.Read(ctx, catalog.Latest, catalog.Prefix(lane.BandPrefix))
-	if err != nil {
-		return true
-	}
-	var own, newest catalog.Revision
-	for _, item := range view.Ranges[0] {
-		entry, err := lane.DecodeBandEntry(item.Value)
-		if err != nil || entry.Kind != lane.KindClaim {
-			continue
-		}
-		newest = max(newest, item.Revision)
-		if entry.Object() == name {
-			own = max(own, item.Revision)
-		}
-	}
-	return own > 0 && own == newest
 }
 
 // loseCopies removes the other copies of a segment for good. With one left, no event would be lost.
@@ -301,6 +274,7 @@ func (v *Vandal) spoilObject(ctx context.Context, name string, harms []Harm) (ta
 	target = v.objects[name]
 	target.original, target.damaged = append([]byte{}, original...), true
 	harm := pick(v.random, harms)
+	target.deleted = harm == Lose
 	spoilt := harm.apply(original, v.random)
 	wait = time.Duration(v.random.Int64N(int64(longestWait)))
 	v.mu.Unlock()
@@ -346,6 +320,14 @@ func (v *Vandal) count(place string, kind Kind, harm Harm) {
 		v.report.Faults[what] = map[Harm]int{}
 	}
 	v.report.Faults[what][harm]++
+}
+
+// HasDeleted reports whether the run has deleted an object. It may have put it back since.
+func (v *Vandal) HasDeleted(name string) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	target := v.objects[name]
+	return target != nil && target.deleted
 }
 
 // Original returns what an object held before it was damaged at rest, if it was.
