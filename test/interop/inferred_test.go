@@ -95,6 +95,9 @@ func nameContested(t *testing.T, row map[string]any) {
 	}
 	// Only text holds all of n's numbers. While that is backfilled, it has another name.
 	if text, isShown := row["n_string"]; isShown {
+		if _, isNamed := row["n"]; isNamed {
+			t.Fatal("a column has the name n, though only text holds its numbers")
+		}
 		row["n"] = text
 		delete(row, "n_string")
 	}
