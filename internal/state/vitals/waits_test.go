@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A few logins do this to a healthy broker on a busy machine.
@@ -60,4 +62,27 @@ func TestASeatWithLittleTrafficThatKeepsBeingStoppedIsFound(t *testing.T) {
 		time.Sleep(inTime + time.Second)
 		f.wantFound(t, 0, 1, CPU, Stalls)
 	})
+}
+
+// Its stalls are at the edge of what counts at a light load, so they often do not keep counting for long enough.
+func TestASeatWithLittleTrafficAndShortStallsIsFoundInFiveSeconds(t *testing.T) {
+	t.Parallel()
+	const onsets = 200 // of which about one in four is late
+	var verdict error
+	for onset := 0; onset < onsets && verdict == nil; onset++ {
+		withFleet(t, 3, 2, func(t *testing.T, f *fleet) {
+			f.afflict(condition{loadPercent: 1}, 0, 3)
+			time.Sleep(5*time.Second + time.Duration(onset)*37*ms)
+			light := halfStopped
+			light.loadPercent = 1
+			f.afflict(light, 0, 1)
+			time.Sleep(5 * time.Second)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if len(f.found) == 0 {
+				verdict = fmt.Errorf("at onset %d it is not found", onset)
+			}
+		})
+	}
+	knownbug.Shows(t, verdict)
 }
