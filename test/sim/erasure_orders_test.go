@@ -124,6 +124,7 @@ func TestNeitherErasedNorDeletedEventsAreSalvaged(t *testing.T) {
 		remove           func(*clerk, string)
 	}{
 		"erased from a later topic": {"later", "other", erased}, "erased beside a later topic": {"later", "last", erased},
+		"deleted from a later topic": {"later", "other", deleted}, "deleted beside an older topic": {ledgerTopic, "other", deleted},
 		"deleted beside a later topic": {"later", "last", deleted}, "deleted": {ledgerTopic, "last", deleted},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -143,6 +144,7 @@ func TestNeitherErasedNorDeletedEventsAreSalvaged(t *testing.T) {
 						must(0, c.store.Memory.Put(ctx, object.Name, data[:int64(len(data))-segment.TrailerSize(data)]))
 					}
 				}
+				c.unknownTopics = restore.Revive
 				c.restoreFrom(old)
 				if got := c.salvaged(); strings.Contains(got, c.person) || !strings.Contains(got, "innocent") {
 					c.t.Errorf("the salvage has %s", got)

@@ -40,7 +40,7 @@ func (c *clerk) tryToRestore(backups ...*cataloglog.LogObject) (string, error) {
 	c.catalog = catalog.NewMemory()
 	c.link = c.catalog
 	return restore.Run(c.t.Context(), restore.Config{
-		Catalog: c.catalog, Store: c.store, Bucket: bucket, Backups: backups, UnknownTopics: restore.Revive, Logger: slog.New(slog.DiscardHandler),
+		Catalog: c.catalog, Store: c.store, Bucket: bucket, Backups: backups, UnknownTopics: c.unknownTopics, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 

@@ -97,10 +97,14 @@ func TestAnErasuresConditionTakesExactMatchesAndCountsWhatItCannotJudge(t *testi
 		t.Errorf("a member that occurs twice is not counted in %+v", selected)
 	}
 
-	// Whatever becomes of the column, the account before this one is not taken for it.
+	// The column cannot hold this. Either it loses its name, or the row is counted, and the account before it is not taken.
 	send(`{"account":9007199254740993}`)
-	if selected, _ := s.Select(t.Context(), "orders", "account IN (SELECT 9007199254740993)"); selected.Sure.Has(0, 1) {
-		t.Errorf("a rounded match is among %+v", selected)
+	for _, condition := range []string{"account IN (SELECT 9007199254740993)", "account = 1.5"} {
+		selected, err := s.Select(t.Context(), "orders", condition)
+		isRefused := strings.Contains(fmt.Sprint(err), "no column has all values of account")
+		if !isRefused && (err != nil || selected.Sure.Has(0, 1) || !selected.Unsure.Has(0, 10)) {
+			t.Errorf("%s gives %+v, %v", condition, selected, err)
+		}
 	}
 }
 
