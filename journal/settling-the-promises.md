@@ -22,7 +22,7 @@ This changed no behaviour. "Fixed" below is by the journal, the changelog and th
 | 7, 41, 83 | A restore may take a table back by a second | Fixed. They promise every snapshot that was shown |
 | 8 | A rolled-back catalog may go on without groups' commits | Fixed, and it must have all that was confirmed. Issues `lost-hurried-seeks-of-kafkajs`, `lost-rollback-hidden-by-stale-listings` |
 | 5, 9, 10 | Lost marks, metadata or indexes stop things, and an old disk's position has no checksum | No exception. Each has its issue |
-| 11 | Nothing expires with no compactor, or no agreed time | New issue `stops-nothing-expires-without-a-compactor`. Its test has only the first case |
+| 11 | Nothing expires with no compactor, or no agreed time | New issue `wrong-nothing-expires-without-a-compactor`. Its test has only the first case |
 | 15 | An older copy of the store's volume passes | Gone. Issue `lost-stand-in-store-accepts-an-old-disk` |
 | 16, 34 | Two pages left compaction out of the causes of holes | Both name it |
 | 17 | An old retry times out, or a restore lets it be stored twice | The second is fixed. New issue `stops-old-retry-after-the-grace-period` |
@@ -32,12 +32,12 @@ This changed no behaviour. "Fixed" below is by the journal, the changelog and th
 | 36, 37 | A long or costly tail is refused, and Spark's cache is stale | Gone. New issue `stops-live-refuses-a-very-long-tail`; the cache has its own |
 | 41 | Time travel fails across a backfill, past 2,048 snapshots, or after a rebuild | Its words are back. New issues `stops-time-travel-across-a-backfill`, `stops-history-is-shorter-than-the-grace-period` |
 | 58 | Lent keys last 15 minutes | Gone. New issue `wrong-lent-keys-outlive-a-revocation` |
-| 78, 122 | Producers whose state is lost are held, and pages differed on how that ends | Gone. New issue `stops-producers-whose-state-is-lost-are-held` has all three ends |
+| 78, 122 | Producers whose state is lost are held, and pages differed on how that ends | Gone. New issue `wrong-producers-whose-state-is-lost-are-held` has all three ends |
 | 83, 116 | Confirmed changes of the last second, or a group's place, may be lost | Both promise all that was confirmed. A partition with no commit still starts at its log start, which skips nothing |
 | 90, 93 | A null is excused by its row's error | Gone. Issue `wrong-stray-json-values-are-null`, and two more now name 93 |
 | 92 | Columns round | Gone. New issue `wrong-columns-round-some-values` |
 | 94, 123 | Bounds withhold a name | Gone. Issue `stops-name-of-a-retyped-field-never-returns` |
-| 100 | The manual adds hours of rewriting to the six minutes | New issue `stops-deleted-rows-stay-in-a-large-table`. Its test lowers the rate, in place of a terabyte |
+| 100 | The manual adds hours of rewriting to the six minutes | New issue `wrong-deleted-rows-stay-in-a-large-table`. Its test lowers the rate, in place of a terabyte |
 | 115 | Unfinished copies are caught only at another address | Its first sentence is back. Issue `stops-unfinished-copy-at-the-buckets-own-address` |
 | 129 | Two pages said that a node without its catalog serves nothing | They were wrong. Both brokers of `tarn up` answered for a known id after 45 s of a paused catalog |
 | 134, 137 | Files' names leak, and a repair revives a key | Fixed, but for `wrong-repair-revives-a-key-without-a-hole-map` |

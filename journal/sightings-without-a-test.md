@@ -4,6 +4,53 @@
 
 The [known issues](../docs/reference/known-issues.md) each have a test. These have none yet, so they are not on that list. None is known to be fixed. Some promises are [not settled](settling-the-promises.md#not-settled) either.
 
+## Losses and wrong answers
+
+The README repeats this list, worst first. Those with no link are told below.
+
+- After many restores from files, a partition once ended before its acknowledged events
+- `live` once lacked two acknowledged events, just after a rollback of the catalog
+- After a restore, and once in a group of KIP-848, consumers did not get some events within 90 s
+- With the newest offset records and log objects lost, a restore can lose a confirmed transaction, or leave part of one only in salvage ([runs](runs-transactions.md))
+- A restore from an old file only salvages the unfolded events of newer topics, without their offsets
+- `tarn erase --where` with a subquery on another table may give a clean receipt, though that table hid a row
+- If an erasure's order has lost both copies, a restore says so, but goes on
+- A restore withholds all unknown topics from salvage if an erasure or a deletion of level 6 may concern them
+- One wrong `--log-endpoints` value, or nodes with different `--log-zones`, can leave an event in one zone only ([note](bugs/log-buckets-at-another-address.md))
+- A restore may reuse offsets if late claims are lost, or a cut-off sequencer's statement is stale ([witnesses](witnesses.md))
+- Only a clock stops a frozen writer after a restore, if its last link or two log buckets are lost ([chains](chains.md))
+- Once an event has expired, another with its sequence numbers passes for its retry, one time in two billion ([note](bugs/used-numbers.md))
+- One random history of schemas, seed 113, gives a cell that the format's decoder does not
+- `latest` misses deletes in Avro without a schema id under `table.columns=none`, and may lag an erasure until it is `hidden`
+- If a JSON Schema declares both `t` and `T`, a query of `T` gives the values of `t`
+- A time that was first inferred as a string stays text under a later schema, and `infinity` in nanoseconds shows as 2262
+- A row whose `table.value.schema.id` cannot be used has no columns, and no error
+- `latest` differs from Postgres after a column is renamed, given a default, or dropped and added again, and for some toasted arrays ([schemas](carried-schemas.md))
+- Switching `latest` on shows a deleted key, if its tombstone has already left another partition ([floor](latest-floor.md))
+- A schema id from another registry that matches one of the topic's gives wrong columns, with no error ([values](values-without-a-frame.md))
+- Inferred ids sort as text, and a large JSON integer stays out of sums after Avro declares it long ([names](an-oracle-for-names.md))
+- A running streaming read keeps a retyped field's old column, which lacks some values ([manual](../docs/use/schema-evolution.md))
+- Above 512 topics, time travel is up to a minute stale, and the metric of lag leaves out 75 s ([resting](resting-tables.md))
+- When a cell splits or a seat is swapped, a producer without idempotence can be reordered, or doubled ([note](slow-brokers-stay-listed.md))
+- `kafka_partition()` names the wrong partition for librdkafka's producers, so a lookup misses rows ([manual](../docs/use/lookups.md))
+- Behind a proxy, KafkaJS's late request can join its next transaction ([runs](runs-transactions.md))
+- Deleting a group during a transaction lets that commit without its offsets
+- A member that has rejoined can commit a transaction twice at a new coordinator ([rejoin](transactions-after-a-rejoin.md))
+- After a short pause of a broker, an old commit can undo a newer one ([note](bugs/a-broker-removes-the-evidence-of-its-absence.md))
+- After an erasure says `gone`, a paused node can upload a copy ([erasure](erasure.md))
+- Without `--engine-role`, ACLs do not bind engines that have their own keys ([manual](../docs/use/tables-secured.md))
+- A user who deletes itself leaves its ACLs to the next user of that name
+- The audit log in the catalog drops changes at a crash ([audit](audit-log.md))
+- Damaged manifests or Parquet footers can mislead stock engines until they are noticed ([manual](../docs/operate/repair.md))
+- One unreadable segment makes a restore skip offsets in every partition, and a broker can serve an event that is a hole in the table ([promises](settling-the-promises.md))
+- A restore may revive deleted keys if a compacted file, its hole map and its index are all lost ([recovery](recovery-refuses-to-guess.md))
+- A machine that thaws after a restore may give old answers for a minute ([lease](serving-lease.md))
+- Nodes may keep a lost history in their caches if the catalog is rolled back together with its memory ([runs](one-run.md))
+- After a rollback a group's generation can repeat, and a restore may offer to revive a deleted topic
+- `tarn check` does not report lost backups
+- Order once broke after an accepted loss, and deleted rows once stayed 396 s during restores
+- DuckDB with a clock that is under ten seconds slow reads that much older rows ([clock](duckdb-with-a-slow-clock.md))
+
 ## Seen, and not explained
 
 | What | How often |
@@ -23,6 +70,8 @@ The [known issues](../docs/reference/known-issues.md) each have a test. These ha
 | A restore past a damaged image, or from a file, skipped and salvaged hundreds of offsets though every segment was there | Three times. [One cause is fixed](witnesses.md#earlier-restores-count-too) |
 | Refusing idempotent events of 30 MiB took 48 s, where it had taken 9, and held up another topic for 2.3 s | Once |
 | Of 3,600 searches by time on a slow store, 182 got no answer | Once |
+| At 55% of the peak, with a burst in some topics, other topics' p99 was 1.1 to 1.5 s. Five seats were swapped meanwhile | One run on separate machines |
+| A field with a default that was added under load had no column after 60 s, since every old file is read first | 3 of 10 tables, in that run |
 | With an outside etcd 85% full, `tarn consume -g` failed or timed out | Three of three |
 | A paused broker beside a slow catalog stopped a healthy zone for 33 s | Once in four |
 | kafka-python's members exited under kills and cuts, once with `KafkaConnectionError`. Kafka was not compared | Three times |
@@ -39,6 +88,9 @@ In one whole run the load was over 200, and the host took half of the cores. The
 At loads of 200 to 320 these ran out of time too: `TestLiveShowsEveryAcknowledgedEventWithOrWithoutCompactors`, `TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty` and `TestEnginesFindAFieldsNameOnlyOnAColumnWithAllItsValues` (a registry write took over 5 s).
 `TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted` failed there twice; in the run that was read, its tables did not catch up in time. See [what the suite does about it](bugs/the-suite-starves-its-heaviest-tests.md).
 At a load of 300 to 420, `TestFranzGosOwnTests` with the race detector failed in one of its first three runs: three creations of topics got `REQUEST_TIMED_OUT`. The likely cause, by reading and from deletions logged 0.4 s apart: when the catalog is slow, each deletion holds its broker's turn through a gap of up to 0.5 s, and a creation waits only 8 s behind them. It was not reproduced, and no fix was tried.
+
+`TestAHungStoreNodeMakesNoTableLate` failed once in a crowded run, with a table 16.25 s behind. Of 260 further runs of its harder cases, before and after the changes of level 7, the worst were 14 and 14.75 s. So it is the tail of [a known issue](../docs/reference/known-issues/stops-hung-store-node-stalls-tables.md), and can fail any run.
+`TestProducersWithoutIdempotenceAreNotRepeatedWhenTheirCellIsSplit` saw no split at a load of 200. Beside a second cluster on five busy cores, `TestAHealthyClusterAndACleanStopLogNoWarning` still swapped a seat in two runs of six.
 
 ## Understood
 

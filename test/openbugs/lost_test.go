@@ -5,3 +5,11 @@ import "testing"
 func TestOffsetsOfANewestSegmentThatIsLostWithTheCatalogAreNotGivenOutAgain(t *testing.T) {
 	play(t, "operator/newest_segment.py")
 }
+
+func TestKafkaPythonCommitsItsEventsAfterItsCoordinatorIsKilled(t *testing.T) {
+	play(t, "clients/kafka_python_commits_nothing_after_a_kill.py")
+}
+
+func TestQuickCommitsOutliveTheCatalogAndTheirCoordinator(t *testing.T) {
+	play(t, "record/quick_commits_are_lost.py")
+}

@@ -17,7 +17,7 @@ import (
 // A kind of known issue has files whose names begin with its prefix.
 type kind struct {
 	prefix, heading string
-	inReadme        bool
+	isFolded        bool // in the README
 	issues          []knownIssue
 }
 
@@ -41,9 +41,9 @@ var (
 // issuesIn returns the files of a folder of docs/reference by kind, worst first.
 func issuesIn(t *testing.T, dir string) []kind {
 	kinds := []kind{
-		{prefix: "lost-", heading: "Can lose data", inReadme: true},
-		{prefix: "wrong-", heading: "Can give a wrong answer, or show too much", inReadme: true},
-		{prefix: "stops-", heading: "Can stop or slow the service"},
+		{prefix: "lost-", heading: "Can lose data"},
+		{prefix: "wrong-", heading: "Can give a wrong answer, or show too much"},
+		{prefix: "stops-", heading: "Can stop or slow the service", isFolded: true},
 	}
 	folder := os.DirFS(filepath.Join(harness.Root(t), "docs", "reference"))
 	files, err := fs.Glob(folder, dir+"/*.md")
@@ -137,10 +137,33 @@ func TestPromisesLinkToTheirLimits(t *testing.T) {
 	}
 }
 
+const (
+	sightingsFile    = "journal/sightings-without-a-test.md"
+	sightingsHeading = "\n## Losses and wrong answers\n"
+)
+
+// sightings returns the lines of the journal's list of those, without the links that say where each is told.
+func sightings(t *testing.T) (lines []string) {
+	text, err := os.ReadFile(filepath.Join(harness.Root(t), sightingsFile))
+	harness.Must(t, err)
+	_, list, found := strings.Cut(string(text), sightingsHeading)
+	if !found {
+		t.Fatalf("%s lacks the heading%s", sightingsFile, sightingsHeading)
+	}
+	list, _, _ = strings.Cut(list, "\n## ")
+	for line := range strings.SplitSeq(list, "\n") {
+		if strings.HasPrefix(line, "- ") {
+			line, _, _ = strings.Cut(line, " ([")
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
 func TestPageOfKnownIssuesEndsTheReadme(t *testing.T) {
 	files := filesOfTests(t)
 	var section Page
-	others, listed := 0, false
+	var stops []string
 	for _, kind := range issuesIn(t, "known-issues") {
 		var lines []string
 		for _, issue := range kind.issues {
@@ -149,26 +172,26 @@ func TestPageOfKnownIssuesEndsTheReadme(t *testing.T) {
 			}
 			lines = append(lines, fmt.Sprintf("- [%s](docs/reference/%s) ([test](%s))", issue.title, issue.file, files[issue.test]))
 		}
-		if !kind.inReadme {
-			others += len(lines)
+		if kind.isFolded {
+			stops = lines
 			continue
 		}
-		listed = true
 		section.Paragraph("### %s", kind.heading)
 		section.Paragraph("%s", strings.Join(lines, "\n"))
 	}
+
+	section.Paragraph("### May lose data or answer wrongly, and have no test yet")
+	section.Paragraph("[These](%s) were seen and not explained, or were found by reading.", sightingsFile)
+	section.Paragraph("%s", strings.Join(sightings(t), "\n"))
+
+	section.Paragraph("### Can stop or slow the service")
+	section.Paragraph("<details><summary>%d issues</summary>\n\n%s\n\n</details>", len(stops), strings.Join(stops, "\n"))
 
 	limits := 0
 	for _, kind := range issuesIn(t, "limits") {
 		limits += len(kind.issues)
 	}
-	opening := "No open bug is known to lose data or to give a wrong answer."
-	if listed {
-		section.Paragraph("### Other issues, and limits")
-		opening = "Another"
-	}
-	section.Paragraph("%s [%d known issues](docs/reference/known-issues.md#can-stop-or-slow-the-service) can stop or slow the service.\n"+
-		"The promises also have [%d limits](docs/reference/limits.md): losses and wrong answers whose fix would break another promise, or cost users more.", opening, others, limits)
+	section.Paragraph("The promises also have [%d limits](docs/reference/limits.md): losses and wrong answers whose fix would break another promise, or cost users more.", limits)
 
 	readme, err := os.ReadFile(filepath.Join(harness.Root(t), "README.md"))
 	harness.Must(t, err)

@@ -1,0 +1,27 @@
+package openbugs
+
+import "testing"
+
+func TestLibrdkafkasBackgroundCommitsNeverGoBack(t *testing.T) {
+	play(t, "clients/librdkafka_retries_an_older_commit.py")
+}
+
+func TestARestoreNeitherSkipsNorSalvagesRefusedEvents(t *testing.T) {
+	play(t, "record/refused_events_become_a_hole.py")
+}
+
+func TestAProducerKeepsItsOrderWhenItsZoneGetsItsFirstBroker(t *testing.T) {
+	play(t, "core/zone_changes_audience.py")
+}
+
+func TestFiltersOnAWidenedFloatAgreeWithItsCells(t *testing.T) {
+	play(t, "capture/widened_float_is_filtered_as_a_float.py")
+}
+
+func TestARetypedProtobufFieldShowsWhatItsDecoderGives(t *testing.T) {
+	play(t, "capture/protobuf_name_differs_from_the_decoder.py")
+}
+
+func TestAnOpenTransactionStopsNoRetention(t *testing.T) {
+	play(t, "core/retention_waits_for_the_table.py")
+}
