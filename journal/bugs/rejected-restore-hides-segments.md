@@ -15,3 +15,5 @@
 **Shown by** `TestARestoreThatLackedTheLogBucketsHidesNoSegmentFromTheNext`.
 
 **A second way.** Independent testing of this fix ran the restore again in the same catalog. It printed the first account and read nothing, so accepting it lost all ten events. A waiting restore whose account has damage is now done again, which takes as long as the first. `TestARestoreThatIsRunAgainReadsWhatItLacked` shows that.
+
+**A third way.** Testing of that fix put back the newest segments, whose absence shows no damage. So a restore now leaves a digest of the listed segments, offset records and log objects, and is also done again if that differs. It costs three listings. `TestARestoreThatIsRunAgainReadsSegmentsThatHaveArrivedSince` shows it.
