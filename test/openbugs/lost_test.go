@@ -13,3 +13,7 @@ func TestKafkaPythonCommitsItsEventsAfterItsCoordinatorIsKilled(t *testing.T) {
 func TestQuickCommitsOutliveTheCatalogAndTheirCoordinator(t *testing.T) {
 	play(t, "record/quick_commits_are_lost.py")
 }
+
+func TestAnErasureKeepsNobodyElsesEventsOutOfSalvage(t *testing.T) {
+	play(t, "recovery/one_erasure_withholds_committed_events.py")
+}
