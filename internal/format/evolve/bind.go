@@ -313,8 +313,11 @@ func (b *binder) keepRecords(root *shred.Field, all []*shred.Field) (kept []*shr
 		b.planBytes += leastBytes(t)
 		c := *t
 		c.Fields = nil
-		for _, child := range t.Fields {
-			c.Fields = append(c.Fields, renumber(child))
+		if len(t.Fields) > 0 {
+			c.Fields = make([]*shred.Field, len(t.Fields))
+		}
+		for i, child := range t.Fields {
+			c.Fields[i] = renumber(child)
 		}
 		if t.Record != 0 && numbers[t.Record] == 0 {
 			// Take the number first, since the record may contain itself.

@@ -69,6 +69,7 @@ func compileMessages(s shred.Schema) ([]indexedMessage, error) {
 
 func planMessages(messages []indexedMessage) (plans []shred.Plan) {
 	w := protobufWalk{recordOf: map[protoreflect.FullName]int{}, enums: map[protoreflect.FullName]*shred.Field{}}
+	plans = slices.Grow(plans, len(messages))
 	for _, m := range messages {
 		root := &shred.Field{Kind: column.Struct, Sole: isSole(m)}
 		w.addFields(root, m)
