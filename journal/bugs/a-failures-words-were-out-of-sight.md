@@ -10,6 +10,6 @@
 
 The same review found that a test got twice its *mean* CPU though its load comes in bursts, and that nothing could repeat tests without passing them. The suite now measures each job's busiest five seconds, and has `-survey`.
 
-**The cost.** A scan of `/proc` for each running job, every five seconds.
+**The cost.** A scan of `/proc` for each running job, every five seconds. Peaks are recorded for the tests of `ops`, `upkeep`, `promises` and `upgrade`. The healthy cluster's test had filled 7.6 of its 8 CPUs, and now gets 10.
 
 **Shown by** `TestEachFailuresCauseFollowsItsVerdictAndIsAtTheEnd` and `TestASurveyCountsEveryFailureAndPassesNothing`.
