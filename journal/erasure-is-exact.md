@@ -18,7 +18,7 @@ Each event is taken, left, or *unsure*. Unsure events are left, counted in the o
 | One text that is the key of `Customer` and of `Driver` records | Refused. `--whole-keys` keeps to the type of the event that it began from | Taking both, as SQL shows them alike |
 | A listed key with spaces or quotes around it | It is searched as it is. If it matches nothing, the cause is named, and `--allow-unmatched` does not excuse it | Trimming, which may give another person's key |
 | Which rows has a condition not judged? | Those whose `_kafka_extra` reaches a field that it reads, in any case, and unfit rows in which that field is null, blamed, or there twice. Each alternative of an OR is judged alone | Every row with an error: one bad `total` would fail all erasures by address. Searching the bytes for the condition's constants: escapes and binary numbers hide them |
-| Rounding | A constant that a cast would change is refused, and so is computed text that DuckDB would compare as a number. A match on a double from 2⁵³ on, a float from 2²⁴ on, or text such as `017` that was compared as a number, is unsure | Comparing `_kafka_original`, which needs the condition's meaning |
+| Rounding | A constant that a cast would change is refused, and so is computed text that DuckDB would compare as another type. A match on a double from 2⁵³ on, a float from 2²⁴ on, or text that was compared as another type and is not its plain spelling, such as `017` or `yes`, is unsure | Comparing `_kafka_original`, which needs the condition's meaning |
 | Nothing matches | No order and no receipt, unless that was allowed | An empty order, which drops snapshots for a typing error |
 
 ## What stays rough

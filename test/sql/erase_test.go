@@ -108,6 +108,50 @@ func TestAnErasuresConditionTakesExactMatchesAndCountsWhatItCannotJudge(t *testi
 	}
 }
 
+func TestAnErasureTakesNoTextThatOnlyConvertsToTheValue(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, StoreProfile: "none"})
+	c.CreateTopic("orders", 1)
+	s, client := open(t, c, query.Config{}), c.Client()
+	for _, text := range []string{
+		0: "no answer",
+		1: "true",
+		2: "yes",
+		3: "1",
+		4: "2025-01-02",
+		5: "2025-01-02 03:04:05",
+		6: "2025-01-02 03:04:05+06",
+		7: "01",
+	} {
+		value := fmt.Appendf(nil, `{"b":%q,"tags":[%[1]q],"pair":{"b":%[1]q}}`, text)
+		harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: value}).FirstErr())
+	}
+	s.await("orders", 8)
+
+	for condition, want := range map[string]string{
+		"try(b = true)":                            "1 ? 2 3",
+		"try(pair.b IN (true))":                    "1 ? 2 3",
+		"try(b IS TRUE)":                           "1 ? 2 3",
+		"try(tags = [true])":                       "1 ? ",
+		"try(tags = [1])":                          "3 ? ",
+		"try(pair = {'b': 1})":                     "3 ? ",
+		"try(b = DATE '2025-01-02')":               "4 ? 5 6",
+		"try(b = TIMESTAMP '2025-01-02 03:04:05')": "5 ? 6",
+		"b = 'true'":                               "1 ? ",
+		"TRY_CAST(b AS BOOLEAN)":                   "1 2 3 ? ",
+		"try(b::DATE = '2025-01-02')":              "4 5 6 ? ",
+		"try(date(b) = '2025-01-02')":              "4 5 6 ? ",
+		"try(tags::INT[] = [1])":                   "3 7 ? ",
+		"try(trim(b) = true)":                      "compares text with BOOLEAN",
+	} {
+		selected, err := s.Select(t.Context(), "orders", condition)
+		if got := spellOffsets(selected.Sure) + " ? " + spellOffsets(selected.Unsure); got != want && !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s gives %q, %v; want %q", condition, got, err, want)
+		}
+	}
+}
+
 func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -22,7 +22,10 @@ const maxExactFloat, maxExactDouble = 1 << 24, 1 << 53
 var (
 	integerType = regexp.MustCompile(`^U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)$`)
 	plainNumber = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d{1,3})?$`)
-	numberCast  = regexp.MustCompile(`(?is)^(::|(try_)?cast\b.*\bas\s)\s*(\w*int\w*|long|short|signed|dec\w*|numeric|float\d?|real|double)\b[^:]*$`)
+	// A parsedType is no number, and has several spellings of one value: 'yes' and '1' are true, and a date ignores a time.
+	parsedType  = regexp.MustCompile(`^(BOOLEAN|DATE|TIME[A-Z_ ]*|INTERVAL|UUID)$`)
+	writtenCast = regexp.MustCompile(`(?is)^date\s*\(|^(::|(try_)?cast\b.*\bas\s)\s*` +
+		`(\w*int\w*|long|short|signed|dec\w*|numeric|float\d?|real|double|bool\w*|logical|date\w*|time\w*|uuid)\b[^:]*$`)
 	// These match what a date has no room for, and a timestamp.
 	timeOfDay       = regexp.MustCompile(`\d[ T][0:.]*[1-9]`)
 	finerThanMicros = regexp.MustCompile(`:\d\d\.\d{6}0*[1-9]`)
@@ -30,8 +33,9 @@ var (
 
 // casts are the conversions of columns that a statement may make without its writer's knowledge.
 type casts struct {
-	toDouble, toFloat bool // of integers and decimals
-	fromText          bool // to numbers
+	toDouble, toFloat bool     // of integers and decimals
+	fromText          bool     // to numbers
+	textTo            []string // each parsedType that text is converted to
 }
 
 // An expression is a node of a plan.
@@ -99,7 +103,7 @@ func (k *casts) note(cast, child expression, t *table, statement string) error {
 	from, to := child.Result.ID, cast.Result.ID
 	toNumber := integerType.MatchString(to) || slices.Contains([]string{"DECIMAL", "FLOAT", "DOUBLE"}, to)
 	// A cast that DuckDB adds has the place of what it converts. Whoever writes one has said what the text means.
-	isWritten := numberCast.MatchString(cast.text(statement)) && cast.text(statement) != child.text(statement)
+	isWritten := writtenCast.MatchString(cast.text(statement)) && cast.text(statement) != child.text(statement)
 	switch {
 	case child.Type == "VALUE_CONSTANT":
 		if cast.Result.rounds(child.text(statement)) {
@@ -108,11 +112,19 @@ func (k *casts) note(cast, child expression, t *table, statement string) error {
 	case integerType.MatchString(from) || from == "DECIMAL":
 		k.toDouble = k.toDouble || to == "DOUBLE"
 		k.toFloat = k.toFloat || to == "FLOAT"
-	case from != "VARCHAR" || !toNumber || isWritten:
-	case child.isCell(t):
+	case from != "VARCHAR" || isWritten:
+	case toNumber:
+		if !child.isCell(t) {
+			return errors.New("the condition compares text with a number, so '017' and '16.6' would equal 17; put the number in quotes, or cast the text")
+		}
 		k.fromText = true
-	default:
-		return errors.New("the condition compares text with a number, so '017' and '16.6' would equal 17; put the number in quotes, or cast the text")
+	case parsedType.MatchString(to):
+		if !child.isCell(t) {
+			return fmt.Errorf("the condition compares text with %s, so different texts would be equal; compare it with text in quotes, or cast it", to)
+		}
+		if !slices.Contains(k.textTo, to) {
+			k.textTo = append(k.textTo, to)
+		}
 	}
 	return nil
 }
@@ -139,6 +151,18 @@ func (t castType) rounds(constant string) bool {
 	return (integerType.MatchString(t.ID) || t.ID == "DECIMAL") && !exact.Mul(exact, scale).IsInt()
 }
 
+// isRespelled returns the condition under which a cell of text converts to a value that is spelled otherwise.
+func (k casts) isRespelled(cell string) string {
+	either := []string{"false"}
+	if k.fromText { // '017' and '16.6' equal 17
+		either = append(either, fmt.Sprintf("TRY_CAST(%[1]s AS DOUBLE) IS NOT NULL AND TRY_CAST(%[1]s AS HUGEINT)::VARCHAR IS DISTINCT FROM %[1]s", cell))
+	}
+	for _, to := range k.textTo {
+		either = append(either, fmt.Sprintf("TRY_CAST(%[1]s AS %[2]s)::VARCHAR <> %[1]s", cell, to))
+	}
+	return "(" + strings.Join(either, " OR ") + ")"
+}
+
 // mayRound returns the condition under which a cell could pass for another value.
 func (k casts) mayRound(cell string, c *column.Column) string {
 	beyond := func(bound int64) string { return fmt.Sprintf("abs(%s::DOUBLE) >= %d", cell, bound) }
@@ -152,8 +176,8 @@ func (k casts) mayRound(cell string, c *column.Column) string {
 		return beyond(maxExactFloat)
 	case c.Kind == column.Double, isExact && k.toDouble:
 		return beyond(maxExactDouble)
-	case c.Kind == column.String && k.fromText: // '017' and '16.6' equal 17
-		return fmt.Sprintf("TRY_CAST(%[1]s AS DOUBLE) IS NOT NULL AND TRY_CAST(%[1]s AS HUGEINT)::VARCHAR IS DISTINCT FROM %[1]s", cell)
+	case c.Kind == column.String:
+		return k.isRespelled(cell)
 	case c.Kind == column.List:
 		return anyOf(cell, &c.Children[0])
 	case c.Kind == column.Map:
