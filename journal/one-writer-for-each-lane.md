@@ -45,7 +45,7 @@ Two such clients of different protocols, in one group and lane, can refuse each 
 - A producer without idempotence that cannot reach the leader is refused, as in Kafka. It used to be served after five seconds.
 - With `acks=0` nothing is refused. Kafka drops such a batch and closes the connection, and kafka-go sends without acks by default. Late is better than lost.
 - A batch that the network holds while its lane leaves and comes back lands late, as in Kafka. That is by reading Kafka's rule; Kafka was not run.
-- A client changes audience when its zone gets its first broker ever, and is not guarded across that one change.
+- A client changes audience when its zone gets its first broker ever. [Guarding that](bugs/a-new-zone-reorders-a-producer.md) can cost it a refusal.
 
 ## Measured
 

@@ -10,10 +10,6 @@ func TestARestoreNeitherSkipsNorSalvagesRefusedEvents(t *testing.T) {
 	play(t, "record/refused_events_become_a_hole.py")
 }
 
-func TestAProducerKeepsItsOrderWhenItsZoneGetsItsFirstBroker(t *testing.T) {
-	play(t, "core/zone_changes_audience.py")
-}
-
 func TestFiltersOnAWidenedFloatAgreeWithItsCells(t *testing.T) {
 	play(t, "capture/widened_float_is_filtered_as_a_float.py")
 }

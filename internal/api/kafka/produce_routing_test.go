@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -120,7 +121,8 @@ func TestEachZoneIsAnAudience(t *testing.T) {
 	audienceOf := func(id string) any { return f.routingOf(f.dialAs(id), f.produceAt(9)).Audience() }
 	expect(t, "whether a zone shares the writer of those that name none", audienceOf("zone=a") == audienceOf("billing"), false)
 	expect(t, "the audience of an id that a framework has appended to", audienceOf("zone=a-producer-1"), audienceOf("zone=a"))
-	expect(t, "the audience of a zone that does not exist", audienceOf("zone=nowhere"), audienceOf("billing"))
+	expect(t, "the audience of a zone that does not exist", audienceOf("zone=nowhere"), audienceOf("zone=elsewhere"))
+	expect(t, "which that is", audienceOf("zone=nowhere"), any(lane.AudienceOf(lane.NoSuchZone, 0)))
 }
 
 func TestAConnectionFromBeforeAPartitionLeftAndCameBackIsAnsweredAndClosed(t *testing.T) {

@@ -26,8 +26,12 @@ var (
 	ErrOldConnection = errors.New("another broker has written the partition since this connection did")
 )
 
-// An Audience is the clients that are shown the same leaders. A producer stays in one for life.
+// An Audience is the clients that are shown the same leaders. A producer stays in one for life, unless it is of NoSuchZone.
 type Audience uint64
+
+// NoSuchZone stands for every zone that clients name, and that has had no broker yet.
+// When one gets its first, its clients pass to its own audience. No client can name this.
+const NoSuchZone = ","
 
 // AudienceOf returns that of a zone, which is empty for clients that name none.
 // group is zero, but for clients that are shown other leaders than the rest of their zone.
@@ -114,11 +118,26 @@ func (ws *Writers) Admit(id ID, broker int32, a Arrival, p Position) error {
 	// A batch that came while the lane was another's is not let in by a later one that brings the lane here.
 	cameToItsWriter := a.Seen >= w.Since || a.Routed || w.Others == 0
 	mayBeOvertaken := w.Others > a.Seen
-	if !cameToItsWriter || mayBeOvertaken {
+	if !cameToItsWriter || mayBeOvertaken || ws.mayHaveGotItsZone(id, broker, a) {
 		return ErrNotWriter
 	}
 	w.Last = p
 	return nil
+}
+
+// mayHaveGotItsZone reports whether a batch is of NoSuchZone, and some zone may have begun to write the lane
+// through another broker since it arrived. Nothing tells whether that is the zone which its producer names.
+func (ws Writers) mayHaveGotItsZone(id ID, broker int32, a Arrival) bool {
+	group := uint8(a.Audience)
+	if a.Audience != AudienceOf(NoSuchZone, group) {
+		return false
+	}
+	return slices.ContainsFunc(ws, func(w Writer) bool {
+		isOfAZone := uint8(w.Audience) == group && w.Audience != a.Audience && w.Audience != AudienceOf("", group)
+		// The first writer's beginning is forgotten once another has taken over. It was no later than Others.
+		beganSince := w.Others > a.Seen || w.Others == 0 && w.Since > a.Seen && w.Broker != broker
+		return w.Lane == id && isOfAZone && beganSince
+	})
 }
 
 // appendTo encodes the writers of the entry at position p.

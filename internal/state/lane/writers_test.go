@@ -71,6 +71,29 @@ func TestWhoMayWriteALane(t *testing.T) {
 	}
 }
 
+func TestABatchForAZoneWithoutBrokersIsRefusedOnceAZoneMayHaveOvertakenIt(t *testing.T) {
+	waiting, zone := AudienceOf(NoSuchZone, 0), AudienceOf("c", 0)
+	for name, c := range map[string]struct {
+		of     Audience
+		other  Writer
+		stored bool
+	}{
+		"a zone has begun since":     {waiting, Writer{Audience: zone, Lane: rigLane, Broker: 2, Since: 11, Last: 11}, false},
+		"and has changed its writer": {waiting, Writer{Audience: zone, Lane: rigLane, Broker: 1, Since: 12, Others: 11}, false},
+		"it had begun before":        {waiting, Writer{Audience: zone, Lane: rigLane, Broker: 2, Since: 10, Last: 15}, true},
+		"it has the same broker":     {waiting, Writer{Audience: zone, Lane: rigLane, Broker: 1, Since: 11, Last: 11}, true},
+		"it writes another lane":     {waiting, Writer{Audience: zone, Lane: otherLane, Broker: 2, Since: 11, Last: 11}, true},
+		"it is of another group":     {waiting, Writer{Audience: AudienceOf("c", 1), Lane: rigLane, Broker: 2, Since: 11, Last: 11}, true},
+		"the others name no zone":    {waiting, Writer{Audience: AudienceOf("", 0), Lane: rigLane, Broker: 2, Since: 11, Last: 11}, true},
+		"the producer names no zone": {AudienceOf("", 0), Writer{Audience: zone, Lane: rigLane, Broker: 2, Since: 11, Last: 11}, true},
+	} {
+		writers := Writers{c.other}
+		if err := writers.Admit(rigLane, 1, Arrival{Audience: c.of, Seen: 10}, 20); (err == nil) != c.stored {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 // A producer sends to brokers at random. Each believes what it likes of the routing, knows
 // the log up to any position that it has reached, and has its batches sequenced at any later time.
 func TestNoRoutingAndNoDelayAfterArrivalReordersAProducer(t *testing.T) {

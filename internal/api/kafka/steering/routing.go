@@ -51,6 +51,9 @@ func (c *Conn) Routing(from Client, version int16) ingest.Routing {
 		routing.byLane = true
 	}
 	routing.audience = lane.AudienceOf(routing.zone, audienceGroup)
+	if routing.zone == "" && from.Zone != "" {
+		routing.audience = lane.AudienceOf(lane.NoSuchZone, audienceGroup)
+	}
 	return routing
 }
 
