@@ -14,7 +14,7 @@ A piece now lists its events that are no current rows, so writing an extract aga
 
 **Rows from before.** The first reading after the upgrade joins a key's rows, and drops those that a tombstone in the table has deleted. A row stays if compaction has taken that tombstone already.
 
-**Still open.** [Some changes of a key](../../docs/reference/known-issues/wrong-latest-after-an-alter-of-the-key.md) make other values, and between partitions a key's events go by their commits.
+[Some changes of a key](latest-splits-a-key-whose-schema-is-renamed.md) still made other values.
 
 **Cost.** 8 µs for each of Connect's keys, as an event is read and as a compactor loads the extracts. With `table.columns=none` a table has no key schemas, and such keys go by their bytes.
 

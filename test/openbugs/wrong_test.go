@@ -21,7 +21,3 @@ func TestARetypedProtobufFieldShowsWhatItsDecoderGives(t *testing.T) {
 func TestAnOpenTransactionStopsNoRetention(t *testing.T) {
 	play(t, "core/retention_waits_for_the_table.py")
 }
-
-func TestLatestKnowsAKeyWhoseSchemaHasAnotherTitle(t *testing.T) {
-	play(t, "recovery/latest_splits_a_retitled_key.py")
-}

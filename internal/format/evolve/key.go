@@ -3,6 +3,7 @@ package evolve
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/google/uuid"
 
@@ -64,12 +65,15 @@ func WithKey(l shred.Layout, s shred.Schema, version int, guids ...uuid.UUID) (s
 		key.Parts, key.Partial = partsFor(l, s, *key.Layout)
 	}
 	key.Type = string(s.Type) + " "
+	key.Aliases = []string{}
+	key.OfConnect = strings.Contains(s.Text, `"connect.`)
 	switch s.Type {
 	case shred.Avro:
 		root := parseDeclarations(s)
 		key.Single = root != nil && root.Declared == nil
 		if root != nil && root.Declared != nil && len(root.Declared.Names) > 0 {
 			key.Type += root.Declared.Names[0]
+			key.Aliases = append(key.Aliases, root.Declared.Names[1:]...)
 		}
 	case shred.JSON:
 		var titled struct{ Title string }
@@ -77,8 +81,10 @@ func WithKey(l shred.Layout, s shred.Schema, version int, guids ...uuid.UUID) (s
 		key.Type += titled.Title
 	}
 	if i := slices.IndexFunc(l.Keys, func(k shred.KeySchema) bool { return k.ID == s.ID }); i >= 0 {
-		if had := l.Keys[i]; had.Parts != nil { // it lacked only its Type
+		if had := l.Keys[i]; had.Parts != nil { // it lacked only its names
 			had.Type = key.Type
+			had.Aliases = key.Aliases
+			had.OfConnect = key.OfConnect
 			l.Keys = slices.Replace(slices.Clone(l.Keys), i, i+1, had)
 			return l, nil
 		}

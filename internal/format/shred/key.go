@@ -37,6 +37,10 @@ type KeySchema struct {
 	// Type tells apart the keys of different things: it is the schema's language, and its record's name or its title.
 	// It is empty if an earlier release stored the schema.
 	Type string `json:"type,omitempty"`
+	// Aliases are the other names of an Avro record. It is nil if an earlier release stored the schema.
+	Aliases []string `json:"aliases,omitzero"`
+	// OfConnect says that Kafka Connect wrote the schema, and so named it after a table.
+	OfConnect bool `json:"of_connect,omitempty"`
 	// Layout is that of a table with only this schema. It is nil for JSON, which is text already.
 	Layout *Layout `json:"layout,omitempty"`
 	// Single says that the schema is no record, so that its layout has the one column "value".
@@ -76,7 +80,7 @@ func (k KeySchema) TypeOf(key, header []byte) string {
 
 // KnowsKey reports whether l can read the keys of a schema.
 func (l Layout) KnowsKey(schemaID int) bool {
-	return slices.ContainsFunc(l.Keys, func(k KeySchema) bool { return k.ID == schemaID && !k.lacksParts() && k.Type != "" })
+	return slices.ContainsFunc(l.Keys, func(k KeySchema) bool { return k.ID == schemaID && !k.lacksParts() && k.Aliases != nil })
 }
 
 // KeyColumnID returns the id of the KeyColumn, or 0.

@@ -34,7 +34,7 @@ func (v *view) tendFloor(ctx context.Context) error {
 		}
 	}
 	t := v.Topics.Current().ByID(v.topic)
-	if t == nil || !index.NeedsFloor(t, v.table.Layout) {
+	if t == nil || !index.NeedsFloor(t) {
 		return nil
 	}
 	var cleared map[string]bool

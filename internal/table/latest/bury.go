@@ -257,7 +257,9 @@ func (v *view) scan(ctx context.Context, by rules, files []*index.Node, visit fu
 		truncations = withTruncations(truncations, found...)
 		for _, some := range sightings {
 			for _, s := range some {
-				visit(s)
+				if !by.isOvertaken(s.spot) {
+					visit(s)
+				}
 			}
 		}
 	}

@@ -52,6 +52,10 @@ type floor struct {
 	AheadMs int64 `json:"ahead_ms,omitempty"`
 	// Truncations are the topic's. They end rows in all partitions, though they leave with one.
 	Truncations []index.Truncation `json:"truncations,omitempty"`
+	// Kinds are the topic's too. The last event of one may leave before the rows that it has put in doubt.
+	Kinds []index.KeyKind `json:"kinds,omitempty"`
+	// Overtaken has the events that count as never sent: see overtake.go.
+	Overtaken erasure.Set `json:"overtaken,omitempty"`
 	// Lapsed is set once rows may leave without a clearance, and says why they did.
 	Lapsed string `json:"lapsed,omitempty"`
 }
@@ -86,7 +90,7 @@ func (v *view) findFloor(ctx context.Context) (string, error) {
 		return name, nil
 	}
 	name = v.table.Root.Floor
-	if t := v.Topics.Current().ByID(v.topic); name == "" && (t == nil || !index.NeedsFloor(t, v.table.Layout)) {
+	if t := v.Topics.Current().ByID(v.topic); name == "" && (t == nil || !index.NeedsFloor(t)) {
 		return "", nil
 	}
 	folder := index.FloorFolder(v.topic)
@@ -180,6 +184,10 @@ func (v *view) publishFloor(ctx context.Context, after string, f floor) error {
 		}
 	}
 	f.Truncations = v.truncations()
+	f.Kinds = v.storedKinds()
+	if f.Overtaken == nil && v.floor != nil {
+		f.Overtaken = v.floor.Overtaken
+	}
 	generation := v.Cluster.Generation()
 	f.name = fmt.Sprintf(rankFormat, term, serial+1) + v.Cluster.NewName()
 	if err := v.Store.Put(ctx, index.FloorFolder(v.topic)+f.name, floorFormat.Marshal(f)); err != nil {

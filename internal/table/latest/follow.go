@@ -85,6 +85,7 @@ func (v *view) followTable(ctx context.Context, next *index.Latest) error {
 	if outdated {
 		v.forget()
 		v.keys = newKeys(nil, 0)
+		v.keys.kinds = v.storedKinds()
 		v.caughtUp.Store(nil)
 		next.Folded = nil // so that nobody is given it until it has caught up
 	}

@@ -52,6 +52,9 @@ type piece struct {
 	current int64                   // how many of its rows are their keys' last
 	passed  []spot                  // its other events that have a key, so that writing it again need not decode any
 
+	captures bool  // its first row is one of Debezium's envelopes
+	oldest   kinds // of an extract's rows, each with its earliest commit time; nil until that is needed
+
 	unreadFromMs int64 // that of its file
 	outgrown     int   // as in snapshot.State, if it has just been written
 }

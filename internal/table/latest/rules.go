@@ -5,15 +5,18 @@ package latest
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/change"
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/eventkey"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
 
@@ -24,19 +27,24 @@ const maxReordering = 5 * time.Minute
 type rules struct {
 	readers     *readers
 	truncations []index.Truncation
+	overtaken   erasure.Set
+	// inspect, if set, is shown each event that has a key, from several goroutines.
+	inspect func(*tablefile.Event, sighting, *change.Reader)
 }
+
+func (r rules) isOvertaken(event spot) bool { return r.overtaken.Has(event.partition(), event.offset) }
 
 // readers are those of one layout. Each may have compiled it, so they are kept.
 type readers struct {
 	version    int
-	keySchemas int
+	keySchemas int // with their aliases
 	idle       sync.Pool
 }
 
 // An eventReader is for one goroutine.
 type eventReader struct {
 	*change.Reader
-	*keyReader
+	keyReader
 }
 
 func (r *readers) take() (_ *eventReader, done func()) {
@@ -63,13 +71,20 @@ func (v *view) adoptLayout(ctx context.Context) error {
 		return nil
 	}
 	// Keys that went by their bytes may have a value now.
-	keySchemas := len(slices.DeleteFunc(slices.Clone(layout.Keys), func(k shred.KeySchema) bool { return k.Type == "" }))
+	keySchemas := len(slices.DeleteFunc(slices.Clone(layout.Keys), func(k shred.KeySchema) bool { return k.Type == "" })) + aliasesOf(layout)
 	if before != nil && before.keySchemas != keySchemas {
 		v.forget()
 	}
 	v.rules.readers = &readers{version: layout.Version, keySchemas: keySchemas}
 	v.rules.readers.idle.New = func() any { return &eventReader{change.NewReader(layout, find), newKeyReader(layout)} }
 	return nil
+}
+
+func aliasesOf(layout tablefile.Layout) (count int) {
+	for _, k := range layout.Keys {
+		count += len(k.Aliases)
+	}
+	return count
 }
 
 // truncations returns all that are stored.
@@ -168,12 +183,17 @@ func (v *view) reconsider(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	found, err := v.scan(ctx, rules{readers: v.rules.readers}, files, func(s sighting) {
+	last := map[*eventkey.Kind]sighting{}
+	found, err := v.scan(ctx, rules{readers: v.rules.readers, overtaken: v.rules.overtaken}, files, func(s sighting) {
+		if s.kind != nil && s.commitMs() >= last[s.kind].commitMs() {
+			last[s.kind] = s
+		}
 		if s.tombstone && s.offset < v.keys.end(s.partition()) {
 			v.keys.deletedMs = max(v.keys.deletedMs, s.commitMs())
 			v.keys.dropIf(s.key, func(row spot) bool { return !row.isAfter(s.spot) })
 		}
 	})
+	v.noteKinds(slices.Collect(maps.Values(last)))
 	if err != nil || len(found) == 0 {
 		return err
 	}
@@ -187,7 +207,8 @@ func (v *view) mayHaveMisread() bool {
 	isBinary := func(p shred.Plan) bool { return p.Type == shred.Avro || p.Type == shred.Protobuf }
 	// Until a table has a plan, a value that none reads gets no error.
 	mayBeUnread := func(e index.Extract) bool { return e.Errors > 0 || stored.Plans == 0 && e.Done < e.Rows }
-	return stored.IsOutdated() || knowsMore && slices.ContainsFunc(layout.Plans, isBinary) && slices.ContainsFunc(stored.Extracts, mayBeUnread)
+	joinsMore := aliasesOf(layout) > stored.Aliases
+	return stored.IsOutdated() || joinsMore || knowsMore && slices.ContainsFunc(layout.Plans, isBinary) && slices.ContainsFunc(stored.Extracts, mayBeUnread)
 }
 
 // mayGainByDecoding reports whether a table may have envelopes, or keys with schemas.

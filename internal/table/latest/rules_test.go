@@ -22,7 +22,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // capture gives a partition one of Debezium's events.
@@ -320,7 +319,6 @@ func TestAKeyStaysTheSameWhenItsSchemaChanges(t *testing.T) {
 	}
 	for name, keysOf := range map[string]func(*world, string) func(int) string{"Connect": inConnect, "Avro": inAvro} {
 		t.Run(name, func(t *testing.T) {
-			// The values carry no schemas here, so only the registry's tell that one partition needs a floor.
 			play(t, 1, map[string]int32{"Connect": 2, "Avro": 1}[name], func(w *world) {
 				w.set(topic.CleanupPolicy, topic.PolicyCompact)
 				w.start(w.Catalog, w.Store, 1<<20)
@@ -356,7 +354,7 @@ func TestKeysWithoutASchemaOrOfAnotherTableStayApart(t *testing.T) {
 		of("a"), of("b"), `{"payload":{"id":1},"schema":{"type":"struct","name":"c"}}`, `{"payload":{"id":1},"schema":{"type":"struct","name":"d"}}`,
 		`{"id":1}`, `{"id": 1}`, "\x00" + `{"id":1}`, `{"schema":null,"payload":{"id":1}}`, "\x00\x00\x00\x00\x01a", "\x00\x00\x00\x00\x02a",
 	} {
-		hash, _ := reader.identify(&tablefile.Event{Record: record.Record{Key: []byte(key)}})
+		hash, _, _ := reader.identify(&tablefile.Event{Record: record.Record{Key: []byte(key)}})
 		if other, isTaken := seen[hash]; isTaken {
 			t.Errorf("%q is taken for %q", key, other)
 		}
@@ -383,35 +381,12 @@ func TestRegisteredKeysOfOtherTypesOrOtherTextsStayApart(t *testing.T) {
 	} {
 		e := new(tablefile.Event)
 		e.Key = []byte("\x00\x00\x00\x00" + key)
-		hash, decoded := reader.identify(e)
+		hash, decoded, _ := reader.identify(e)
 		if other, isTaken := seen[hash]; isTaken || decoded == 0 {
 			t.Errorf("%q is not decoded, or is taken for %q", key, other)
 		}
 		seen[hash] = key
 	}
-}
-
-func TestARowIsDeletedThoughItsKeysColumnHasBeenRenamed(t *testing.T) {
-	play(t, 1, 1, func(w *world) {
-		key := func(column string) string {
-			return `{"schema":{"type":"struct","fields":[{"type":"int32","field":"` + column + `"}],"name":"t.Key"},"payload":{"` + column + `":1}}`
-		}
-		w.start(w.Catalog, w.Store, 1<<20)
-		w.put(0, key("id"), 1)
-		w.writeTo(0, key("no"), nil)
-		w.produce(0)
-		knownbug.Shows(w.t, w.unlessEmpty())
-	})
-}
-
-func TestADeleteCountsThoughAnEarlierRowIsCommittedAfterItInAnotherPartition(t *testing.T) {
-	play(t, 1, 2, func(w *world) {
-		w.start(w.Catalog, w.Store, 1<<20)
-		w.capture(0, "k", "d", "a", 2)
-		w.capture(1, "k", "c", "a", 1)
-		w.produce(0)
-		knownbug.Shows(w.t, w.unlessEmpty())
-	})
 }
 
 func TestARebuildRevivesNoKeyOfOnePartitionThatAloneCarriesItsSchema(t *testing.T) {
@@ -426,16 +401,12 @@ func TestARebuildRevivesNoKeyOfOnePartitionThatAloneCarriesItsSchema(t *testing.
 		w.produce(0)
 		w.expect("the tombstone")
 		w.removeTombstones()
+		if w.hasTombstone() {
+			w.t.Fatal("the tombstone stays")
+		}
 		w.loseKey()
-		knownbug.Shows(w.t, w.unlessEmpty())
+		w.expect("the rebuild")
 	})
-}
-
-func (w *world) unlessEmpty() error {
-	if rows := w.shown(); len(rows) > 0 {
-		return fmt.Errorf("latest has %q", rows)
-	}
-	return nil
 }
 
 func BenchmarkIdentifyAKeyOfConnect(b *testing.B) {

@@ -37,23 +37,33 @@ func (v *view) takeIn(ctx context.Context, pieces []*piece) error {
 		}
 	}
 	last := pieces[len(pieces)-1]
+	v.keys.captures = v.keys.captures || slices.ContainsFunc(pieces, func(p *piece) bool { return p.captures })
+	var reorderingMs int64
+	if v.keys.captures && v.hasPartitions() {
+		reorderingMs = maxReordering.Milliseconds()
+	}
 	if !last.isExtract() {
-		if err := v.recallTombstones(ctx, oldestOf(sightings)); err != nil {
+		err := v.recallTombstones(ctx, oldestOf(sightings)-reorderingMs)
+		if err == nil && reorderingMs > 0 {
+			err = v.findOvertaken(ctx, sightings)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	for i, p := range pieces {
 		v.pieces = append(v.pieces, p)
 		v.keys.addSpans(p)
+		v.noteKinds(sightings[i])
 		for _, s := range sightings[i] {
-			if !s.truncated && !v.isBuried(s.spot) && v.keys.see(s) {
+			if !s.truncated && !v.isBuried(s.spot) && !v.rules.isOvertaken(s.spot) && v.keys.see(s) {
 				p.current++
 			} else {
 				p.pass(s.spot)
 			}
 		}
 	}
-	v.keys.forgetTombstones(last.unreadFromMs - tombstoneLife.Milliseconds())
+	v.keys.forgetTombstones(last.unreadFromMs - tombstoneLife.Milliseconds() - reorderingMs)
 	return v.chargeKeys()
 }
 
@@ -69,7 +79,7 @@ func oldestOf(sightings [][]sighting) (commitMs int64) {
 
 // recallTombstones reads again those from a time on, if any of them has been forgotten.
 func (v *view) recallTombstones(ctx context.Context, fromMs int64) error {
-	if fromMs > v.keys.forgottenMs {
+	if v.keys.forgottenMs == 0 || fromMs > v.keys.forgottenMs {
 		return nil
 	}
 	files, err := v.files(ctx, func(n *index.Node) bool {
@@ -88,7 +98,7 @@ func (v *view) recallTombstones(ctx context.Context, fromMs int64) error {
 			return err
 		}
 		for _, s := range slices.Concat(sightings...) {
-			if s.tombstone && s.commitMs() >= fromMs && s.offset < v.keys.end(s.partition()) {
+			if s.tombstone && s.commitMs() >= fromMs && s.offset < v.keys.end(s.partition()) && !v.rules.isOvertaken(s.spot) {
 				v.keys.see(s)
 			}
 		}
@@ -120,6 +130,7 @@ func (v *view) sight(ctx context.Context, by rules, p *piece) (sightings []sight
 	err := v.compute(ctx, func() error {
 		reader, done := by.readers.take()
 		defer done()
+		hasSampled := false
 		see := func(e *tablefile.Event) error {
 			if e.Offset < p.start(e.Partition) {
 				return nil
@@ -132,7 +143,17 @@ func (v *view) sight(ctx context.Context, by rules, p *piece) (sightings []sight
 				return nil
 			}
 			s := sighting{spot: spotOf(e), tombstone: op == change.Deletes}
-			s.key, s.encoding = reader.identify(e)
+			s.key, s.encoding, s.kind = reader.identify(e)
+			if !hasSampled && e.Value != nil {
+				hasSampled = true
+				p.captures = reader.OriginOf(e).Table != ""
+			}
+			if s.kind == nil && p.captures && e.Value != nil {
+				s.kind = reader.KindOfPlain(e.Key, func() string { return reader.OriginOf(e).Table })
+			}
+			if by.inspect != nil {
+				by.inspect(e, s, reader.Reader)
+			}
 			s.truncated = op == change.Writes && by.truncates(e, reader.Reader)
 			sightings = append(sightings, s)
 			return nil

@@ -105,7 +105,7 @@ func (v *view) refresh(ctx context.Context, audits bool) error {
 	if err == nil && audits {
 		err = v.audit(ctx)
 	}
-	empty := index.Latest{Term: v.term, Floor: v.stored.Floor, Moved: v.stored.Moved, Truncations: v.stored.Truncations}
+	empty := index.Latest{Term: v.term, Floor: v.stored.Floor, Moved: v.stored.Moved, Truncations: v.stored.Truncations, Kinds: v.stored.Kinds}
 	switch {
 	case errors.Is(err, errUnsound):
 		v.forget()
@@ -146,7 +146,6 @@ func (v *view) catchUp(ctx context.Context) error {
 		return err
 	}
 	next := *v.stored
-	next.Problem = ""
 	if err := v.followTable(ctx, &next); err != nil {
 		return err
 	}
@@ -172,6 +171,7 @@ func (v *view) catchUp(ctx context.Context) error {
 	next.Layout = v.table.Layout.Version
 	next.Plans = len(v.table.Layout.Plans)
 	next.Columns = column.LastID(v.table.Layout.Columns())
+	next.Aliases = aliasesOf(v.table.Layout)
 	next.Refilled = v.table.Layout.Refilled()
 
 	var batch []*piece
@@ -224,7 +224,12 @@ func (v *view) load(ctx context.Context) error {
 		return nil
 	}
 	v.rules.truncations = v.truncations()
+	v.rules.overtaken = nil
+	if v.floor != nil {
+		v.rules.overtaken = v.floor.Overtaken
+	}
 	v.keys = newKeys(v.stored.Ends, v.stored.DeletedMs)
+	v.keys.kinds = v.storedKinds()
 	for extracts := range slices.Chunk(v.stored.Extracts, extractsAtOnce) {
 		pieces := make([]*piece, len(extracts))
 		for i, e := range extracts {
@@ -257,6 +262,11 @@ func (v *view) apply(ctx context.Context, batch []*piece, next *index.Latest) er
 		return err
 	}
 
+	if next.Problem, err = v.doubt(ctx); err != nil {
+		return err
+	}
+	next.Kinds = v.keys.kinds
+	next.Floor = v.stored.Floor
 	next.Ends = nil
 	for _, id := range slices.Sorted(maps.Keys(v.keys.partitions)) {
 		next.Ends = append(next.Ends, make([]record.Offset, int(id)+1-len(next.Ends))...)
@@ -275,6 +285,11 @@ func (v *view) apply(ctx context.Context, batch []*piece, next *index.Latest) er
 		return nil
 	}
 	return v.publish(ctx, *next, oldest)
+}
+
+func (v *view) hasPartitions() bool {
+	t := v.Topics.Current().ByID(v.topic)
+	return t == nil || t.Partitions > 1
 }
 
 func (v *view) isCompacted() bool {

@@ -1,0 +1,201 @@
+package latest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// A keyMaker returns the keys of some schema, by a small number.
+type keyMaker func(w *world) func(id int) string
+
+func registered(language, text string, body func(id int) string) keyMaker {
+	return func(w *world) func(int) string {
+		must(w.schemas.SetLevel(w.t.Context(), "x-key", "NONE"))
+		draft := schema.Draft{Type: "AVRO", Text: text}
+		if language == "JSON" {
+			draft.Type = "JSON"
+		}
+		schemaID := must(w.schemas.Register(w.t.Context(), "x-key", draft)).ID
+		w.growLayout()
+		return func(id int) string { return string([]byte{0, 0, 0, 0, byte(schemaID)}) + body(id) }
+	}
+}
+
+// avroKeys takes the record's names, its fields beside id, and their bytes.
+func avroKeys(names, more, moreBytes string) keyMaker {
+	text := `{"type":"record",` + names + `,"fields":[{"name":"id","type":"long"}` + more + `]}`
+	return registered("AVRO", text, func(id int) string { return string([]byte{byte(2 * id)}) + moreBytes })
+}
+
+func jsonKeys(annotations string) keyMaker {
+	text := `{"type":"object",` + annotations + `,"properties":{"id":{"type":"integer"}}}`
+	return registered("JSON", text, func(id int) string { return fmt.Sprintf(`{"id":%d}`, id) })
+}
+
+// carriedKeys takes the format of the payload.
+func carriedKeys(name, field, payload string) keyMaker {
+	return func(*world) func(int) string {
+		return func(id int) string {
+			return fmt.Sprintf(`{"schema":{"type":"struct","fields":[%s],"name":%q},"payload":`+payload+`}`, field, name, id)
+		}
+	}
+}
+
+func (w *world) expectDoubt(after string) {
+	w.t.Helper()
+	_, err := w.loader.Latest(w.t.Context(), w.x.ID)
+	if !strings.Contains(fmt.Sprint(err), "cannot tell whether events with keys of") {
+		w.t.Fatalf("after %s, the load says: %v", after, err)
+	}
+}
+
+func TestTheKeysOfTwoSchemasAreTheSameOrApartOrElseLoadsFail(t *testing.T) {
+	const same, apart, unknown = "same", "apart", "unknown"
+	const decimal = `{"type":"bytes","name":"org.apache.kafka.connect.data.Decimal","parameters":{"scale":"%d"},"field":"id"}`
+	inAvro, inJSON := avroKeys(`"name":"t.Key"`, "", ""), jsonKeys(`"title":"t.Key"`)
+	inConnect := carriedKeys("t.Key", `{"type":"int32","field":"id"}`, `{"id":%d}`)
+	const region = `,{"name":"region","type":["null","string"],"default":null}`
+	for name, c := range map[string]struct {
+		before, after keyMaker
+		want          string
+	}{
+		"an alias":                 {inAvro, avroKeys(`"name":"t.Person","aliases":["Key"]`, "", ""), same},
+		"a description":            {inJSON, jsonKeys(`"title":"t.Key","description":"A person"`), same},
+		"Avro and JSON Schema":     {inAvro, inJSON, same},
+		"Connect's JSON and Avro":  {inConnect, inAvro, same},
+		"a member that stays null": {inAvro, avroKeys(`"name":"t.Key"`, region, "\x00"), same},
+
+		"another record": {inAvro, avroKeys(`"name":"t.Driver"`, "", ""), apart},
+		"another table":  {inConnect, carriedKeys("u.Key", `{"type":"int32","field":"id"}`, `{"id":%d}`), apart},
+		"another table in Avro": {
+			avroKeys(`"name":"t.Key","connect.name":"t.Key"`, "", ""), avroKeys(`"name":"u.Key","connect.name":"u.Key"`, "", ""), apart,
+		},
+
+		"another title":           {inJSON, jsonKeys(`"title":"A person's key"`), unknown},
+		"another namespace":       {inAvro, avroKeys(`"name":"u.Key"`, "", ""), unknown},
+		"a member that is filled": {inAvro, avroKeys(`"name":"t.Key"`, region, "\x02\x04eu"), unknown},
+		"another column":          {inConnect, carriedKeys("t.Key", `{"type":"int32","field":"no"}`, `{"no":%d}`), unknown},
+		"text":                    {inConnect, carriedKeys("t.Key", `{"type":"string","field":"id"}`, `{"id":"%d"}`), unknown},
+		"another scale": {
+			carriedKeys("t.Key", fmt.Sprintf(decimal, 0), `{"id":"AAA%d"}`), carriedKeys("t.Key", fmt.Sprintf(decimal, 2), `{"id":"AAA%d"}`), unknown,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, 1, func(w *world) {
+				stop := w.start(w.Catalog, w.Store, 1<<20)
+				before := c.before(w)
+				w.put(0, before(1), 1)
+				w.put(0, before(2), 2)
+				w.produce(0)
+				w.expectValues("the start", "1", "2")
+				after := c.after(w)
+				w.put(0, after(1), 11)
+				w.writeTo(0, after(2), nil)
+				w.produce(0)
+
+				for _, then := range []func(){func() {}, w.loseKey} {
+					switch c.want {
+					case same:
+						w.expectValues("the change", "11")
+					case apart:
+						w.expectValues("the change", "1", "11", "2")
+					default:
+						w.expectDoubt("the change")
+					}
+					stop()
+					then()
+					stop = w.start(w.Catalog, w.Store, 1<<20)
+					time.Sleep(time.Minute)
+				}
+
+				// This is the way out that the error gives.
+				w.writeTo(0, before(1), nil)
+				w.writeTo(0, before(2), nil)
+				w.put(0, after(1), 12)
+				w.produce(0)
+				w.expectValues("the deletion of the old rows", "12")
+			})
+		})
+	}
+}
+
+func TestARowStaysInDoubtOnceTheTombstoneThatMayHaveDeletedItHasLeft(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		w.set(topic.CleanupPolicy, topic.PolicyCompact)
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, carriedKeys("t.Key", `{"type":"int32","field":"id"}`, `{"id":%d}`)(w)(1), 1)
+		w.writeTo(0, carriedKeys("t.Key", `{"type":"int32","field":"no"}`, `{"no":%d}`)(w)(1), nil)
+		w.produce(0)
+		w.expectDoubt("the tombstone")
+		w.removeTombstones()
+		if w.hasTombstone() {
+			w.t.Fatal("the tombstone stays")
+		}
+		w.loseKey()
+		w.expectDoubt("the rebuild")
+	})
+}
+
+func TestLoadsFailIfTheKeysOfACapturedTableChangeWithoutASchema(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.capture(0, `{"id":1}`, "c", "a", 1)
+		w.capture(0, `{"order":1}`, "c", "b", 2)
+		w.produce(0)
+		w.expectKeys("the start", `{"id":1}`, `{"order":1}`)
+		w.capture(0, `{"no":1}`, "d", "a", 3)
+		w.produce(0)
+		w.expectDoubt("the delete")
+	})
+}
+
+func TestAChangeThatIsCommittedAfterItsSuccessorInAnotherPartitionDoesNotCount(t *testing.T) {
+	for name, between := range map[string]func(*world){
+		"in one commit": func(*world) {},
+		"in a later one": func(w *world) {
+			w.produce(0)
+			time.Sleep(2 * time.Minute)
+			w.capture(0, "padding", "d", "a", 9)
+			w.produce(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, 2, func(w *world) {
+				w.start(w.Catalog, w.Store, 1<<20)
+				w.capture(0, "deleted", "d", "a", 4)
+				w.writeTo(0, "deleted", nil)
+				w.capture(0, "made again", "c", "a", 5)
+				w.capture(0, "in order", "d", "a", 1)
+				between(w)
+				w.capture(1, "deleted", "c", "a", 2)
+				w.capture(1, "made again", "d", "a", 3)
+				w.produce(0)
+				w.writeTo(1, "made again", nil)
+				w.capture(1, "in order", "c", "a", 6)
+				w.produce(0)
+				w.expectKeys("the late changes", "in order", "made again")
+
+				w.compactDeletes()
+				w.loseKey()
+				w.expectKeys("a rebuild without the deletes", "in order", "made again")
+			})
+		})
+	}
+}
+
+// compactDeletes takes the tombstones, and the deletes before them.
+func (w *world) compactDeletes() {
+	w.drop(hole.Compacted, func(e *tablefile.Event) bool {
+		return isTombstone(*e) || string(e.Key) != "in order" && strings.Contains(string(e.Value), `"d"`)
+	})
+	if w.hasTombstone() {
+		w.t.Fatal("a tombstone stays")
+	}
+}

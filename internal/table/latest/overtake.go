@@ -1,0 +1,140 @@
+package latest
+
+// Events that their database had superseded by the time of their commit.
+//
+// A key moves to another partition when its bytes change, or the topic grows. An event that is still on its way to the
+// old one may then be committed after its successor. Debezium's envelopes tell, so such an event is listed in the
+// floor, and counts as never sent. All others go by their commits.
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/tarnhq/tarn/internal/format/change"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/erasure"
+	"github.com/tarnhq/tarn/internal/state/index"
+)
+
+// A contest has the keys that were in two partitions at about the same time, and the commit times between which they were.
+type contest struct {
+	keys         map[keyHash]bool
+	fromMs, toMs int64
+}
+
+// contestOf compares some events that are about to be seen with each other, and with their keys' last ones.
+func (k *keys) contestOf(sightings [][]sighting) contest {
+	c := contest{keys: map[keyHash]bool{}, fromMs: math.MaxInt64}
+	compare := func(s sighting, among map[keyHash]spot) {
+		other, found := among[s.key]
+		earlierMs, laterMs := min(s.commitMs(), other.commitMs()), max(s.commitMs(), other.commitMs())
+		if found && other.partition() != s.partition() && laterMs-earlierMs <= maxReordering.Milliseconds() {
+			c.keys[s.key] = true
+			c.fromMs = min(c.fromMs, earlierMs)
+			c.toMs = max(c.toMs, laterMs)
+		}
+	}
+	inBatch := map[keyHash]spot{}
+	for _, some := range sightings {
+		for _, s := range some {
+			compare(s, k.current)
+			compare(s, k.tombstones)
+			compare(s, inBatch)
+			inBatch[s.key] = s.spot
+		}
+	}
+	return c
+}
+
+// A contender is an event of a key in a contest.
+type contender struct {
+	spot
+	place   index.Truncation
+	deletes bool
+	isNull  bool
+}
+
+// findOvertaken lists the events that have been overtaken among the keys of a batch, and drops those that it has taken in.
+func (v *view) findOvertaken(ctx context.Context, sightings [][]sighting) error {
+	c := v.keys.contestOf(sightings)
+	if len(c.keys) == 0 {
+		return nil
+	}
+	v.keys.moved = true
+	contenders, err := v.contendersIn(ctx, c)
+	if err != nil {
+		return err
+	}
+	var ranges []erasure.Range
+	for key, events := range contenders {
+		for _, late := range overtakenAmong(events) {
+			ranges = append(ranges, erasure.Range{Partition: late.partition(), First: late.offset, End: late.offset + 1})
+			v.keys.dropIf(key, func(row spot) bool { return row == late })
+			if v.keys.tombstones[key] == late {
+				delete(v.keys.tombstones, key)
+			}
+		}
+	}
+	if len(erasure.NewSet(ranges...).Without(v.rules.overtaken)) == 0 {
+		return nil
+	}
+	v.rules.overtaken = erasure.NewSet(append(ranges, v.rules.overtaken...)...)
+	var f floor
+	if v.floor != nil {
+		f = *v.floor
+	}
+	f.Overtaken = v.rules.overtaken.From(v.keys.firsts())
+	return v.publishFloor(ctx, v.floorName(), f)
+}
+
+func (v *view) contendersIn(ctx context.Context, c contest) (map[keyHash][]contender, error) {
+	// A tombstone has no envelope, so the delete before it is read too.
+	fromMs, toMs := c.fromMs-tombstoneLife.Milliseconds(), c.toMs+maxReordering.Milliseconds()
+	files, err := v.files(ctx, func(n *index.Node) bool { return n.MaxCommit >= fromMs && n.MinCommit <= toMs })
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	contenders := map[keyHash][]contender{}
+	by := v.rules
+	by.inspect = func(e *tablefile.Event, s sighting, reader *change.Reader) {
+		if !c.keys[s.key] || s.commitMs() < fromMs || s.commitMs() > toMs {
+			return
+		}
+		found := contender{spot: s.spot, place: placeOf(e, reader.OriginOf(e)), deletes: s.tombstone, isNull: e.Value == nil}
+		mu.Lock()
+		defer mu.Unlock()
+		contenders[s.key] = append(contenders[s.key], found)
+	}
+	for batch, err := range v.batchesOf(ctx, files, v.keys.first) {
+		if err == nil {
+			_, _, err = v.sightAll(ctx, by, batch)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return contenders, nil
+}
+
+// overtakenAmong returns those of one key's events that were committed after a successor.
+func overtakenAmong(events []contender) (overtaken []spot) {
+	slices.SortFunc(events, func(a, b contender) int { return a.compare(b.spot) })
+	last := map[int32]contender{} // in each partition so far
+	for _, e := range events {
+		if before := last[e.partition()]; e.isNull && before.deletes {
+			e.place.Origin = before.place.Origin
+		}
+		for partition, other := range last {
+			isKnown := e.place.Origin.Table != "" && e.place.Origin.Table == other.place.Origin.Table
+			if partition != e.partition() && isKnown && comesBefore(e.place, other.place) {
+				overtaken = append(overtaken, e.spot)
+				break
+			}
+		}
+		last[e.partition()] = e
+	}
+	return overtaken
+}

@@ -1,0 +1,33 @@
+# `latest` kept old and deleted rows after a key's schema was renamed or altered
+
+**Found by** independent testing of the fix that [told the types of keys apart](a-new-key-schema-doubles-the-rows-of-latest.md), and with real Debezium.
+
+**How it showed.** A key had two rows, and a deleted one stayed: after a new `title`, a renamed Avro record with an alias, another schema language, or an `ALTER` of the key's column.
+After such an `ALTER` the key also moves to another partition, where an earlier change could be committed last and win.
+
+**Cause.** Two keys were either the same or different. But the events often cannot tell: a new title looks like a second type, and a renamed column like another primary key.
+
+**Fix.** One rule, in `eventkey`, with three outcomes.
+
+| Outcome | When |
+|---|---|
+| The same | Equal values, members and classes of members, in types of one name or joined by aliases. The language, the schema's id and the width of integers do not count |
+| Apart | Other values. Other names that a reader would refuse, or that Kafka Connect took from tables |
+| Unknown | One type whose keys have other members or classes. Or a name that readers ignore differs: a title, or an Avro namespace |
+
+The topic's key and its floor list each kind of key, with its last commit time. Loads fail while a current row is no later than an event of a kind that may hide it, and the error names both. Deleting those rows and producing them again ends that.
+Plain JSON keys have kinds if their values are Debezium's.
+
+Where one of Debezium's keys is in two partitions within five minutes, its events there are read again and ordered as truncations are. One that was committed after its successor is listed in the floor, and counts as never sent.
+
+Every compacted topic now has a floor, since the layout does not show the schemas that only keys carry.
+
+**Not chosen.** Taking all versions of a subject for one type, which loses the live rows of a topic with several tables. Failing only if two values resemble each other: a decimal's bytes resemble no integer, and a key that gains a member resembles many.
+Ordering all events by their envelopes, at 25 µs each.
+
+**Cost.** A topic fails that has several JSON titles with a common member in one subject, unless Connect wrote them. A topic that has ever had such kinds reads each new extract once more.
+A captured topic of several partitions remembers tombstones for six minutes. Compaction of one partition waits for a clearance. `latest` is written once more after the upgrade.
+
+**Left.** Keys whose schema is not in the topic's key subject, or in a table with `table.columns=none`, still go by their bytes. An overtaken event stays away if its successor is erased alone.
+
+**Tests.** `latest/identity_test.go`, and `TestARebuildRevivesNoKeyOfOnePartitionThatAloneCarriesItsSchema`.
