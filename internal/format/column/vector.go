@@ -30,6 +30,8 @@ type Vector struct {
 	// the start. A null that moves from one level to another changes no value, and no event.
 	levelSum uint64
 	guarded  bool
+
+	touched uint8 // means nothing, but keeps the compiler from dropping Prefetch's reads
 }
 
 // GuardLevels makes an empty vector keep what LevelsAreIntact needs. Only v's methods may then change its entries.

@@ -60,6 +60,9 @@ func (r *rowReader) readRun(run Run, visit func(*Event) error) (found Run, _ err
 	found = Run{Partition: run.Partition, First: run.First, End: run.End, Holes: run.Holes, MaxTimestamp: hole.NoRows}
 	e, next := &r.event, run.First
 	for left := run.Rows(); left > 0; left-- {
+		if r.row >= r.prefetched {
+			r.prefetch()
+		}
 		if !r.read(e) || !run.takes(e, next, left) {
 			return Run{}, corrupt("it cannot give back partition %d offset %d", run.Partition, next)
 		}
@@ -93,9 +96,11 @@ type rowReader struct {
 	row       int // the next; at[:ownLeaves] is here
 	typedRow  int // at[ownLeaves:] is here
 	renderRow int // the renderer is here
-	value     []byte
-	headers   []byte
-	event     Event
+	// prefetched is the row up to which the values have been brought into the processor's cache.
+	prefetched int
+	value      []byte
+	headers    []byte
+	event      Event
 }
 
 func newRowReader(b *batch) *rowReader {
@@ -125,6 +130,21 @@ func (r *rowReader) skipTo(row int) {
 		}
 	}
 	r.row = row
+}
+
+// prefetchRows is about how many rows fit in the processor's nearest cache.
+const prefetchRows = 64
+
+// prefetch takes the next rows for average ones.
+func (r *rowReader) prefetch() {
+	r.prefetched = r.row + prefetchRows
+	share := prefetchRows / float64(len(r.vectors[offsetLeaf].Def))
+	for leaf := range ownLeaves {
+		r.vectors[leaf].Prefetch(r.at[leaf].Value, share)
+	}
+	for leaf := ownLeaves; leaf < len(r.vectors); leaf++ {
+		r.vectors[leaf].Prefetch(r.renderer.Next(leaf), share)
+	}
 }
 
 // readPlace fills e with the next row's partition, offset and timestamp.
