@@ -112,8 +112,17 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 		w.endGroup()
 	} else if w.rows%sumEveryRows == 0 {
 		w.sumNewCells()
+		w.prefetchRoom()
 	}
 	return nil
+}
+
+// prefetchRoom takes the rows up to the next sum for average ones.
+func (w *Writer) prefetchRoom() {
+	share := sumEveryRows / float64(w.file.groupRows)
+	for i := range w.file.vectors {
+		w.file.vectors[i].PrefetchRoom(share)
+	}
 }
 
 func (w *Writer) groupIsFull() bool {
