@@ -63,6 +63,7 @@ type crowded struct {
 	ingest.Stream
 	mu        sync.Mutex
 	now, most int
+	replayed  atomic.Bool // one was no lookup
 }
 
 func (s *crowded) add(reads int) {
@@ -73,6 +74,9 @@ func (s *crowded) add(reads int) {
 }
 
 func (s *crowded) Fetch(ctx context.Context, wants []read.PartitionFetch, limits read.Limits) {
+	if !limits.Lookup {
+		s.replayed.Store(true)
+	}
 	s.add(1)
 	defer s.add(-1)
 	time.Sleep(100 * time.Millisecond)
@@ -99,6 +103,9 @@ func TestRetriesOfManyLanesAreReadInTurn(t *testing.T) {
 		sendAll(r.start(2, func(cfg *settings) { cfg.Stream = stream }))
 		if stream.most == 0 || stream.most > 1024 {
 			t.Errorf("%d reads at once", stream.most)
+		}
+		if stream.replayed.Load() {
+			t.Error("an original was read as a replay is")
 		}
 	})
 }

@@ -45,7 +45,7 @@ func (w *Writer) searchInTurn(ctx context.Context, r retry) (record.Offset, erro
 	window := record.NewWindow(int(r.Count))
 	budget := searchBytes
 	var found []record.Offset
-	err = w.scan(ctx, r, next, end, readBackLimits.MaxBytes, func(offset record.Offset, stored *record.Record) error {
+	err = w.scan(ctx, r, next, end, readBackLimits, func(offset record.Offset, stored *record.Record) error {
 		budget -= eventOverhead + len(stored.Key) + len(stored.Value) + len(stored.Headers.Wire)
 		inHole := offset != next
 		if inHole || budget < 0 || len(found) > 1 {

@@ -30,8 +30,15 @@ func (w *walk) scout(plan *plan) {
 		return
 	}
 	c.scouted = plan
+	if w.lookup {
+		// Lookups come in thousands after a move, and those of neighbouring page groups can share their GETs.
+		if p := &plan.from(w.from)[0]; p.file != nil && !w.r.replay.has(p.key()) {
+			w.r.pages.expect(p.file, p.group, w.partition)
+		}
+		return
+	}
 
-	s := scout{paced: !w.brieflyBehind}
+	s := scout{paced: !w.unpaced}
 	// It plans twice as far as it reads, so that a load knows which neighbours the other partitions will want.
 	share, found := w.r.pages.budget/scoutShare/int64(len(w.wants)), int64(0)
 	metBlocks := false
