@@ -50,7 +50,8 @@ type segmentLoad struct {
 
 type wantedBlock struct {
 	segment.Ref
-	unit *unit
+	unit *unit       // nil if it is wanted only for the shelf
+	copy *storedCopy // its place on the shelf, or nil
 }
 
 func newBlockLoader(c *cache) *blockLoader {
@@ -69,7 +70,7 @@ func (l *blockLoader) want(u *unit, ref segment.Ref, wait time.Duration) (fresh 
 		l.pending[ref.Segment] = load
 		fresh = load
 	}
-	load.wanted = append(load.wanted, wantedBlock{ref, u})
+	load.wanted = append(load.wanted, wantedBlock{Ref: ref, unit: u})
 	load.urgent = load.urgent || u.preloading // which only this load will change
 	return fresh
 }
@@ -95,13 +96,48 @@ func (l *blockLoader) run(ctx context.Context, load *segmentLoad) {
 		ctx = objstore.Foreground(ctx)
 	}
 
-	runs := nearbyBlocks(load.wanted)
+	var shelved []wantedBlock
+	fetched := load.wanted
+	if !load.urgent {
+		shelved, fetched = l.cache.r.shelf.sort(load.name, load.wanted)
+	}
+	if len(shelved) > 0 && len(fetched) > 0 {
+		// Other loads may wait for this one's GETs, so those must wait for nothing.
+		l.cache.r.spawn(func(ctx context.Context) { l.takeShelved(ctx, shelved) })
+	}
+	if len(fetched) > 0 {
+		l.getAll(ctx, fetched)
+	} else {
+		l.takeShelved(ctx, shelved)
+	}
+}
+
+// takeShelved fills units from the shelf, and from the store where the shelf's GET has failed.
+func (l *blockLoader) takeShelved(ctx context.Context, blocks []wantedBlock) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	var failed []wantedBlock
+	for _, w := range blocks {
+		if stored := w.copy.await(ctx); stored != nil {
+			l.fill(w, copies.Block{Stored: stored}) // only a preload holds back an entry, and none looks at the shelf
+		} else {
+			failed = append(failed, wantedBlock{Ref: w.Ref, unit: w.unit})
+		}
+	}
+	l.getAll(ctx, failed)
+}
+
+// getAll loads blocks of one segment, and wakes the fetches.
+func (l *blockLoader) getAll(ctx context.Context, blocks []wantedBlock) {
+	runs := nearbyBlocks(blocks)
 	awaiting := make([][]*preload, len(runs))
 	var gets sync.WaitGroup
 	for i := 1; i < len(runs); i++ {
 		gets.Go(func() { awaiting[i] = l.get(ctx, runs[i]) })
 	}
-	awaiting[0] = l.get(ctx, runs[0])
+	if len(runs) > 0 {
+		awaiting[0] = l.get(ctx, runs[0])
+	}
 	gets.Wait()
 
 	// Only now, so that a fetch over many lanes wakes once.
@@ -123,10 +159,16 @@ func nearbyBlocks(blocks []wantedBlock) (runs [][]wantedBlock) {
 	return runs
 }
 
-// get fills the units of some nearby blocks, and returns the entries that have been held back for them.
+// get fills the units and copies of some nearby blocks, and returns the entries that have been held back for them.
 func (l *blockLoader) get(ctx context.Context, near []wantedBlock) (awaiting []*preload) {
-	fill := func(u *unit, data *content, err error) {
-		if p := l.cache.fillBlock(u, data, err); p != nil {
+	fill := func(w wantedBlock, got copies.Block) {
+		if w.copy != nil {
+			w.copy.fill(got.Stored)
+		}
+		if w.unit == nil {
+			return
+		}
+		if p := l.fill(w, got); p != nil {
 			awaiting = append(awaiting, p)
 		}
 	}
@@ -134,7 +176,7 @@ func (l *blockLoader) get(ctx context.Context, near []wantedBlock) (awaiting []*
 	bytes := min(max(last.Offset+last.Length-near[0].Offset, l.roomBytes/maxBlockGets), l.roomBytes)
 	if err := l.room.Acquire(ctx, bytes); err != nil {
 		for _, w := range near {
-			fill(w.unit, nil, fmt.Errorf("waiting to read %v: %w", w.Ref, err))
+			fill(w, copies.Block{Err: fmt.Errorf("waiting to read %v: %w", w.Ref, err)})
 		}
 		return awaiting
 	}
@@ -149,18 +191,20 @@ func (l *blockLoader) get(ctx context.Context, near []wantedBlock) (awaiting []*
 		read = copies.ReadAny // older segments have lost their other copies to the sweep
 	}
 	for i, got := range read(ctx, l.cache.r.cfg.Store, refs...) {
-		u := near[i].unit
-		if got.Err != nil || u.evicted.Load() {
-			fill(u, nil, got.Err)
-			continue
-		}
-		// A copy, or a plain block would keep the whole GET in memory.
-		block, err := segment.DecodeCopy(got.Stored)
-		if err != nil {
-			fill(u, nil, fmt.Errorf("%v: %w", refs[i], err))
-			continue
-		}
-		fill(u, &content{block: block}, nil)
+		fill(near[i], got)
 	}
 	return awaiting
+}
+
+// fill decodes a block into its unit. It returns the entry that has been held back for it, or nil.
+func (l *blockLoader) fill(w wantedBlock, got copies.Block) *preload {
+	if got.Err != nil || w.unit.evicted.Load() {
+		return l.cache.fillBlock(w.unit, nil, got.Err)
+	}
+	// A copy, or a plain block would keep the whole GET in memory.
+	block, err := segment.DecodeCopy(got.Stored)
+	if err != nil {
+		return l.cache.fillBlock(w.unit, nil, fmt.Errorf("%v: %w", w.Ref, err))
+	}
+	return l.cache.fillBlock(w.unit, &content{block: block}, nil)
 }

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// A fetch's blocks take at most this share of each cache, so that a few late consumers fit side by side.
-	queueShare = 4
+	// The room for loading ahead is shared out among the late consumers, and among at least this many.
+	minShares = 3
 	// A partition waits only for those that are at most maxLead behind it. Beyond that, another share begins.
 	maxLead = 20 * time.Second
 )
@@ -41,6 +41,7 @@ type queuedBlock struct {
 	entry       *lane.Entry
 	cache       *cache
 	paced       bool
+	planned     bool // it was not found in a window
 	demand      demand
 	lookedAhead bool // see lookAheadForLane
 }
@@ -113,7 +114,7 @@ func (f *fetch) loadOldest(c *cache) (fits bool) {
 		}
 		if isFirst := len(stalled) == 0; isFirst || b.entry.TimeMs-shareBeganMs > maxLead.Milliseconds() {
 			shareBeganMs = b.entry.TimeMs
-			room = c.budget / queueShare
+			room = c.aheadShare()
 		}
 		if room <= 0 && !f.longAway {
 			fits = false

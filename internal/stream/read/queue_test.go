@@ -77,7 +77,11 @@ func (b *backlog) wants(first, end int32, from record.Offset) (wants []read.Part
 
 // fetch moves the wants on, and returns the lowest of their offsets.
 func (b *backlog) fetch(wants []read.PartitionFetch, wait time.Duration) (lowest record.Offset) {
-	b.reader.Fetch(b.t.Context(), wants, read.Limits{MinBytes: 1, MaxBytes: 32 << 20, MaxWait: wait})
+	return b.fetchAs(0, wants, wait)
+}
+
+func (b *backlog) fetchAs(consumer read.ConsumerID, wants []read.PartitionFetch, wait time.Duration) (lowest record.Offset) {
+	b.reader.Fetch(b.t.Context(), wants, read.Limits{Consumer: consumer, MinBytes: 1, MaxBytes: 32 << 20, MaxWait: wait})
 	lowest = wants[0].Next()
 	for i := range wants {
 		w := &wants[i]
