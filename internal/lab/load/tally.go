@@ -16,6 +16,8 @@ type tally struct {
 	Timeline []Second
 	Elapsed  time.Duration
 
+	Generators []Generator
+
 	Acked, StockAcked, Batches, Lost, Restarts int64
 	Reads, ReadBack, ReplayedPerS, LiveFailed  int64
 
@@ -40,6 +42,12 @@ func (r *run) count(t *tally) {
 	t.Lost, t.Restarts, t.ReplayedPerS = r.lost.Load(), r.restarts.Load(), r.replayedPerS.Load()
 	t.Consumed, t.StockProduced, t.StockConsumed = r.consumed.counts(), r.stockProduced.counts(), r.stockConsumed.counts()
 	t.Acks, t.ReplayedFrom, t.ReplayedUntil = r.acks.counts(), time.Duration(r.replayedFrom.Load()), time.Duration(r.replayedUntil.Load())
+	t.Generators = []Generator{{
+		OwnLatenessP99Ms: r.ownLateness.counts().quantile(0.99),
+		AckP99Ms:         t.Acks.quantile(0.99),
+		ConsumeP99Ms:     t.Consumed.quantile(0.99),
+		Refused:          t.Lost,
+	}}
 	for _, g := range append(slices.Clone(r.groups), r.replay) {
 		t.Reads += g.events.Load()
 	}
@@ -75,6 +83,7 @@ func (t *tally) add(other tally) {
 		t.Timeline[i].add(s)
 	}
 	t.Elapsed = max(t.Elapsed, other.Elapsed)
+	t.Generators = append(t.Generators, other.Generators...)
 
 	t.Acked += other.Acked
 	t.StockAcked += other.StockAcked
