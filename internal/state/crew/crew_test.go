@@ -209,6 +209,36 @@ func TestASpentBandStays(t *testing.T) {
 	}
 }
 
+// slowWithOneBand has a first member that has lost all its bands but one, which is overdue and spent.
+func slowWithOneBand(share int) View {
+	v := settled(21)
+	for _, band := range bandsOf(v.Owners(), nameOf(0))[1:] {
+		v.Plan[band] = Post{Owner: nameOf(2), TakenFrom: nameOf(0)}
+	}
+	v.Members[nameOf(0)] = Report{Share: share, Overdue: bandsOf(v.Owners(), nameOf(0))}
+	return v
+}
+
+func TestASpentBandIsTakenFromAnOwnerThatHasLostMostOfItsOtherWork(t *testing.T) {
+	isTaken := func(v View) bool {
+		_, _, ok := v.Take(nameOf(1), v.Owners(), func(index.Band) bool { return true })
+		return ok
+	}
+	if !isTaken(slowWithOneBand(28)) {
+		t.Error("it stays with a compactor that has lost most of its load")
+	}
+	if isTaken(slowWithOneBand(70)) {
+		t.Error("it was taken, though it is most of its owner's load and may have made the rest late")
+	}
+	overloaded := slowWithOneBand(28)
+	for i := 10; i < 21; i++ {
+		overloaded.Members[nameOf(i)] = Report{Share: 28}
+	}
+	if isTaken(overloaded) {
+		t.Error("it was taken, though most compactors have lost as much")
+	}
+}
+
 func TestStoredForms(t *testing.T) {
 	plan := Plan{0: {Owner: "a"}, 1: {Owner: "a"}, 2: {Owner: "b", TakenFrom: "a"}, 4: {Owner: "b", TakenFrom: "a"}}
 	const storedPlan = `[{"first":0,"count":2,"owner":"a"},{"first":2,"count":1,"owner":"b","taken_from":"a"},{"first":4,"count":1,"owner":"b","taken_from":"a"}]`

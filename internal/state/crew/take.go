@@ -50,7 +50,7 @@ func (v View) countSlow() (slow int) {
 // Take returns the plan in which a member has taken overdue bands, if there are any that it may.
 // turn is how many others should have the chance first: those with less load.
 //
-// spent tells the bands that were overdue wherever they went, and stay where they are.
+// spent tells the bands that were overdue wherever they went, and stay with an owner that is not slow itself.
 func (v View) Take(self string, owners map[index.Band]string, spent func(index.Band) bool) (next Plan, turn int, ok bool) {
 	if !v.HasOverdue() {
 		return nil, 0, false
@@ -81,9 +81,11 @@ func (v View) Take(self string, owners map[index.Band]string, spent func(index.B
 		if v.share(name) == health.FullShare && slow >= v.ration(v.Members[name]) {
 			continue
 		}
+		// One that has lost half its load and is still overdue would be so with any band, whatever that band's past.
+		isToBlame := v.share(name) <= health.FullShare/2 && !overloaded
 		load := loads[self]
 		for _, band := range v.Members[name].Overdue {
-			if owners[band] != name || spent(band) {
+			if owners[band] != name || spent(band) && !isToBlame {
 				continue
 			}
 			load += v.Weights[band]
