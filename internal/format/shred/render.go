@@ -3,7 +3,6 @@ package shred
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -27,11 +26,14 @@ type Renderer struct {
 
 // A source is one column, and how far it has been read.
 type source struct {
-	vector   *column.Vector // nil for a nested column
+	vector   *column.Vector // noValues for a nested column
 	next     int
-	bytes    bool
-	prefixes [prefixByte][]byte // with room for appendShort
+	heads    [prefixByte + 1]head
+	prefixes [prefixByte]string
 }
+
+// noValues is never changed.
+var noValues column.Vector
 
 // NewRenderer reads from vectors, one for each leaf of tree.
 func NewRenderer(tree *column.Tree, enums []Enum, vectors []column.Vector) *Renderer {
@@ -42,7 +44,10 @@ func NewRenderer(tree *column.Tree, enums []Enum, vectors []column.Vector) *Rend
 		if n == nil || id < column.FirstTypedID && id != column.ExtraID {
 			continue
 		}
-		s := &source{bytes: n.HoldsBytes, prefixes: packPrefixes(n.Name)}
+		s := &source{vector: &noValues, prefixes: prefixes(n.Name)}
+		for pre, text := range s.prefixes {
+			s.heads[pre] = newHead(text)
+		}
 		if r.byID[id] = s; !n.Nested() {
 			s.vector, r.byLeaf[n.Lo] = &vectors[n.Lo], s
 			r.typed = append(r.typed, s)
@@ -52,17 +57,6 @@ func NewRenderer(tree *column.Tree, enums []Enum, vectors []column.Vector) *Rend
 		}
 	}
 	return r
-}
-
-// packPrefixes puts a column's prefixes into one array, where each is room for those before.
-func packPrefixes(name string) (packed [prefixByte][]byte) {
-	texts := prefixes(name)
-	rest := []byte(strings.Join(texts[:], "") + strings.Repeat(" ", shortBytes))
-	for i, text := range texts {
-		packed[i] = rest[:len(text)]
-		rest = rest[len(text):]
-	}
-	return packed
 }
 
 // Seek makes the given value the next one of a typed leaf, or of _kafka_extra.
@@ -88,92 +82,82 @@ func (r *Renderer) Render(dst, shape []byte) ([]byte, bool) {
 	}
 	r.open = r.open[:0]
 	r.extraText = nil
-	for at := 1; at < len(shape); {
-		code, pre := op(shape[at]&opMask), prefix(shape[at]>>opBits)
-		at++
-		if code == opLiteral {
-			dst, at = appendLiteral(dst, shape, at, uint32(pre))
-			if at > len(shape) {
-				return dst, false
-			}
-			continue
+	for at, ok := 1, true; ; {
+		dst = slices.Grow(dst, roomBytes)
+		var end int
+		end, at = r.renderUsual(dst[:cap(dst)], len(dst), shape, at)
+		dst = dst[:end]
+		if at >= len(shape) {
+			return dst, len(r.open) == 0
 		}
-		if pre == prefixByte {
-			if at == len(shape) {
-				return dst, false
-			}
-			dst = append(dst, shape[at])
-			at++
-		}
-		if code == opBegin {
-			r.open = append(r.open, len(dst))
-			dst = append(dst, 0)
-			continue
-		}
-		if code == opEnd {
-			last := len(r.open) - 1
-			if last < 0 {
-				return dst, false
-			}
-			dst = fillLength(dst, r.open[last])
-			r.open = r.open[:last]
-			continue
-		}
-
-		// All other ops name a column.
-		var id, arg uint32
-		id, at = argumentAt(shape, at)
-		if code >= opEscaped {
-			arg, at = argumentAt(shape, at)
-		}
-		if at > len(shape) || int(id) >= len(r.byID) || r.byID[id] == nil {
-			return dst, false
-		}
-		s := r.byID[id]
-		if pre != noPrefix && pre != prefixByte {
-			dst = appendShort(dst, s.prefixes[pre])
-		}
-
-		var n int64
-		var b []byte
-		if code >= opSkip && code != opExtra {
-			v, i := s.vector, s.next
-			switch {
-			case v == nil:
-				return dst, false
-			case s.bytes && i+1 < len(v.Offsets):
-				b = v.Bytes[v.Offsets[i]:v.Offsets[i+1]] // with its capacity, for appendShort
-			case !s.bytes && i < len(v.Numbers):
-				n = v.Numbers[i]
-			default:
-				return dst, false
-			}
-			s.next++
-		}
-
-		// Strings are most of an event, and are spared a call.
-		ok := true
-		switch code {
-		case opQuoted:
-			dst = append(dst, '"')
-			dst = appendShort(dst, b)
-			dst = append(dst, '"')
-		case opVarintBytes:
-			dst = binary.AppendUvarint(dst, uint64(len(b)))
-			dst = appendShort(dst, b)
-		case opZigzagBytes:
-			dst = binary.AppendVarint(dst, int64(len(b)))
-			dst = appendShort(dst, b)
-		case opExtra:
-			dst, ok = r.appendExtra(dst, arg)
-		default:
-			dst, ok = r.appendValue(dst, code, arg, n, b)
-		}
-		if !ok {
+		if dst, at, ok = r.renderStep(dst, shape, at); !ok {
 			return dst, false
 		}
 	}
-	return dst, len(r.open) == 0
+}
+
+// renderStep renders the op at shape[at], whatever it is, and returns where the next begins.
+func (r *Renderer) renderStep(dst, shape []byte, at int) (_ []byte, next int, ok bool) {
+	code, pre := op(shape[at]&opMask), prefix(shape[at]>>opBits)
+	at++
+	if code == opLiteral {
+		dst, at = appendLiteral(dst, shape, at, uint32(pre))
+		return dst, at, at <= len(shape)
+	}
+	if pre == prefixByte {
+		if at == len(shape) {
+			return dst, at, false
+		}
+		dst = append(dst, shape[at])
+		at++
+	}
+	if code == opBegin {
+		r.open = append(r.open, len(dst))
+		return append(dst, 0), at, true
+	}
+	if code == opEnd {
+		last := len(r.open) - 1
+		if last < 0 {
+			return dst, at, false
+		}
+		dst = fillLength(dst, r.open[last])
+		r.open = r.open[:last]
+		return dst, at, true
+	}
+
+	// All other ops name a column.
+	var id, arg uint32
+	id, at = argumentAt(shape, at)
+	if code >= opEscaped {
+		arg, at = argumentAt(shape, at)
+	}
+	if at > len(shape) || int(id) >= len(r.byID) || r.byID[id] == nil {
+		return dst, at, false
+	}
+	s := r.byID[id]
+	if pre != noPrefix && pre != prefixByte {
+		dst = append(dst, s.prefixes[pre]...)
+	}
+	if code == opExtra {
+		dst, ok = r.appendExtra(dst, arg)
+		return dst, at, ok
+	}
+
+	var n int64
+	var b []byte
+	if code >= opSkip {
+		switch v := s.vector; {
+		case s.next+1 < len(v.Offsets):
+			b = v.At(s.next)
+		case s.next < len(v.Numbers):
+			n = v.Numbers[s.next]
+		default:
+			return dst, at, false
+		}
+		s.next++
+	}
+	dst, ok = r.appendValue(dst, code, arg, n, b)
+	return dst, at, ok
 }
 
 // appendLiteral renders an opLiteral, whose size is at shape[at] if it is not given.
@@ -185,22 +169,7 @@ func appendLiteral(dst, shape []byte, at int, size uint32) (_ []byte, next int) 
 	if int(size) > len(shape)-at {
 		return dst, len(shape) + 1
 	}
-	return appendShort(dst, shape[at:at+int(size)]), at + int(size)
-}
-
-// shortBytes holds a UUID, and nearly any member's name.
-const shortBytes = 3 * column.Stride
-
-// appendShort is append for bytes that are usually few. Moving a fixed size takes
-// no branch on the length, so it may read on into b's capacity.
-func appendShort(dst, b []byte) []byte {
-	if len(b) > shortBytes || min(cap(b), cap(dst)-len(dst)) < shortBytes {
-		return append(dst, b...)
-	}
-	type strides = [shortBytes]byte
-	moved := strides(b[:shortBytes])
-	*(*strides)(dst[len(dst):cap(dst)]) = moved
-	return dst[:len(dst)+len(b)]
+	return append(dst, shape[at:at+int(size)]...), at + int(size)
 }
 
 // argumentAt reads a varint. If there is none, the next position is past the

@@ -8,7 +8,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// appendValue renders n or b, whichever the column holds. Render itself copies plain strings.
+// appendValue renders n or b, whichever the column holds.
 func (r *Renderer) appendValue(dst []byte, code op, arg uint32, n int64, b []byte) ([]byte, bool) {
 	switch code {
 	case opSkip:
@@ -21,6 +21,12 @@ func (r *Renderer) appendValue(dst []byte, code op, arg uint32, n int64, b []byt
 		return append(dst, "null"...), true
 	case opVerbatim:
 		return append(dst, b...), true
+	case opQuoted:
+		return append(append(append(dst, '"'), b...), '"'), true
+	case opVarintBytes:
+		return append(binary.AppendUvarint(dst, uint64(len(b))), b...), true
+	case opZigzagBytes:
+		return append(binary.AppendVarint(dst, int64(len(b))), b...), true
 	case opEscaped:
 		return appendEscaped(dst, b, escapes(arg)), true
 	case opInteger:
