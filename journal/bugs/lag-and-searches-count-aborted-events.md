@@ -11,6 +11,6 @@ A search by time found an aborted event until that was folded, and then gave ano
 
 **Cost.** A search that meets a transaction's entry reads the ledger once. A measurement makes at most 256 searches, and remembers their answers. The lag in events still counts offsets, as in Kafka.
 
-**What is left.** Once retention has passed such offsets, nothing says that they were holes, and [they count as expired unread](../../docs/reference/known-issues/wrong-expired-holes-count-as-unread.md).
+**Later.** Once retention had passed such offsets, [they counted as expired unread](expired-holes-count-as-unread.md).
 
 **Tests.** `TestASearchByTimeFindsNoAbortedEvent` and `TestLagInTimeIsThatOfTheFirstEventAfterAnyHoles`.

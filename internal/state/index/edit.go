@@ -267,9 +267,10 @@ func (e *Edit) Write(ctx context.Context) (*Root, error) {
 		if e.copyStarts || root.startsCopy != nil {
 			root.startsCopy = e.starts
 		}
-		uploads[root.Starts] = encodeStarts(e.starts, e.shares)
+		holesBefore := e.reader.holesBefore(ctx, e.base, e.starts)
+		uploads[root.Starts] = encodeStarts(e.starts, holesBefore, e.shares)
 		uploads[root.SpareStarts()] = uploads[root.Starts]
-		e.reader.cache.Put(cacheKey{object: root.Starts}, &page{ends: e.starts})
+		e.reader.cache.Put(cacheKey{object: root.Starts}, &page{ends: e.starts, holesBefore: holesBefore})
 	}
 	if e.chains != nil {
 		if err := e.writeHead(ctx, &root, uploads); err != nil {

@@ -14,7 +14,7 @@ import (
 
 var (
 	pageFormat   = envelope.Format{Tag: "IP", Version: 4, Oldest: 1}
-	startsFormat = envelope.Format{Tag: "IS", Version: 2, Oldest: 1}
+	startsFormat = envelope.Format{Tag: "IS", Version: 3, Oldest: 1}
 )
 
 // The sections of version 2, in a page or a proposal. One that needs none is
@@ -41,13 +41,16 @@ type page struct {
 	ends     Offsets // from the band's first partition
 	cleaning Cleaning
 
+	// A starts object is cached as a page with the starts for its ends, and this. See HolesBeforeStarts.
+	holesBefore Offsets
+
 	stored []byte // kept for sections, which a commit copies if they are unchanged
 }
 
 // memory estimates what a cache pays for p.
 func (p *page) memory() int {
 	const nodeBytes, runBytes = 240, 40
-	size := nodeBytes + len(p.stored) + 8*len(p.ends) + 8*len(p.cleaning.Clean.Offsets)*(1+len(p.cleaning.Marks))
+	size := nodeBytes + len(p.stored) + 8*len(p.ends) + 8*len(p.holesBefore) + 8*len(p.cleaning.Clean.Offsets)*(1+len(p.cleaning.Marks))
 	for _, n := range p.nodes {
 		size += nodeBytes + runBytes*len(n.Runs)
 	}
@@ -188,8 +191,8 @@ func (c *runCodec) read(in *envelope.Reader, timeMs int64) []Run {
 }
 
 // encodeStarts adds the topic's shares, if they are given. They tell a restore that lacks the topic which blocks the starts are about.
-func encodeStarts(starts Offsets, shares []topic.Share) []byte {
-	if shares == nil {
+func encodeStarts(starts, holesBefore Offsets, shares []topic.Share) []byte {
+	if shares == nil && holesBefore == nil {
 		return startsFormat.At(1).Seal(appendOffsets(nil, starts))
 	}
 	b := binary.AppendUvarint(appendOffsets(nil, starts), uint64(len(shares)))
@@ -198,19 +201,30 @@ func encodeStarts(starts Offsets, shares []topic.Share) []byte {
 		b = binary.AppendUvarint(b, uint64(share.FirstSlot))
 		b = binary.AppendUvarint(b, uint64(share.Count))
 	}
-	return startsFormat.Seal(b)
+	if holesBefore == nil {
+		return startsFormat.At(2).Seal(b)
+	}
+	return startsFormat.Seal(appendOffsets(b, holesBefore))
 }
 
 // DecodeStarts reads a starts object. It may lack the shares.
 func DecodeStarts(data []byte) (starts Offsets, shares []topic.Share, _ error) {
+	p, shares, err := decodeStarts(data)
+	if err != nil {
+		return nil, nil, err
+	}
+	return p.ends, shares, nil
+}
+
+func decodeStarts(data []byte) (_ *page, shares []topic.Share, _ error) {
 	payload, version, err := startsFormat.OpenVersion(data)
 	if err != nil {
 		return nil, nil, err
 	}
 	in := envelope.NewReader(payload)
-	starts = readOffsets(in)
+	p := &page{ends: readOffsets(in)}
 	if version == 1 {
-		return starts, nil, in.Close()
+		return p, nil, in.Close()
 	}
 	var partition int32
 	for range in.Count() {
@@ -220,7 +234,10 @@ func DecodeStarts(data []byte) (starts Offsets, shares []topic.Share, _ error) {
 		shares = append(shares, share)
 		partition += share.Count
 	}
-	return starts, shares, in.Close()
+	if version > 2 {
+		p.holesBefore = readOffsets(in)
+	}
+	return p, shares, in.Close()
 }
 
 func appendOffsets(b []byte, offsets Offsets) []byte {

@@ -43,8 +43,9 @@ func (r *Reader) Rebase(ctx context.Context, id topic.ID, base, next, current *R
 		return &rebased, nil
 	}
 	rebased.Starts = objectName(id, newName(), "starts")
-	r.cache.Put(cacheKey{object: rebased.Starts}, &page{ends: starts})
-	data := encodeStarts(starts, nil) // the object of either root has the shares
+	holesBefore := r.holesBefore(ctx, current, starts)
+	r.cache.Put(cacheKey{object: rebased.Starts}, &page{ends: starts, holesBefore: holesBefore})
+	data := encodeStarts(starts, holesBefore, nil) // the object of either root has the shares
 	group, ctx := errgroup.WithContext(ctx)
 	for _, object := range []string{rebased.Starts, rebased.SpareStarts()} {
 		group.Go(func() error { return r.store.Put(ctx, object, data) })

@@ -30,24 +30,28 @@ func (r *Reader) SpareStarts(ctx context.Context, root *Root) (Offsets, error) {
 // root.Starts is set, and new to this Reader. A start can lie inside a file, and
 // after DeleteRecords even beyond the table's End.
 func (r *Reader) Starts(ctx context.Context, root *Root) (Offsets, error) {
-	if root.Starts == "" {
-		return nil, nil
-	}
-	p, err := r.cache.Get(ctx, cacheKey{object: root.Starts}, func() (*page, error) {
-		data, err := r.store.Get(ctx, root.Starts, objstore.Whole)
-		if err != nil {
-			return nil, err
-		}
-		starts, _, err := DecodeStarts(data)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", root.Starts, err)
-		}
-		return &page{ends: starts}, nil
-	})
+	p, err := r.startsPage(ctx, root)
 	if err != nil {
 		return nil, err
 	}
 	return p.ends, nil
+}
+
+func (r *Reader) startsPage(ctx context.Context, root *Root) (*page, error) {
+	if root.Starts == "" {
+		return &page{}, nil
+	}
+	return r.cache.Get(ctx, cacheKey{object: root.Starts}, func() (*page, error) {
+		data, err := r.store.Get(ctx, root.Starts, objstore.Whole)
+		if err != nil {
+			return nil, err
+		}
+		p, _, err := decodeStarts(data)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", root.Starts, err)
+		}
+		return p, nil
+	})
 }
 
 // End returns the offset after the last that was folded of a partition, even

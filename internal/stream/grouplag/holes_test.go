@@ -1,12 +1,12 @@
 package grouplag
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/index"
 )
 
 func TestLagInTimeIsThatOfTheFirstEventAfterAnyHoles(t *testing.T) {
@@ -37,17 +37,42 @@ func TestLagInTimeIsThatOfTheFirstEventAfterAnyHoles(t *testing.T) {
 }
 
 func TestHolesThatHaveExpiredAreNotCountedAsUnreadEvents(t *testing.T) {
-	var verdict error
-	simulate(t, 1, func(w *world) {
-		orders := w.filled("orders", 1)
-		w.Skip(orders, 2, hole.LostCatalog)
-		w.commit("g", orders, 1)
-		w.Propose(orders)
-		w.Commit(orders)
-		w.raiseStart(orders)
-		if d := w.describe("g"); d.Expired > 0 {
-			verdict = fmt.Errorf("a group that has read every event is said to have lost %d", d.Expired)
-		}
-	})
-	knownbug.Shows(t, verdict)
+	for _, inOneFile := range []bool{true, false} {
+		simulate(t, 1, func(w *world) {
+			orders := w.filled("orders", 1)
+			fold := func() {
+				w.Propose(orders)
+				w.Commit(orders)
+			}
+			expire := func(end record.Offset, missed int64) {
+				w.Helper()
+				root := w.Table(orders).Root
+				edit := index.NewReader(w.Store, 1<<20).Edit(orders, root, w.Cluster.NewName)
+				must(edit.DropOldest(w.Context(), root.Bands()[0], 100, func(*index.Node) bool { return true }))
+				must(w.Catalog.Commit(w.Context(), root.Swap(orders.ID, must(edit.Write(w.Context())), nil)))
+				if d := w.describe("g"); d.Expired != missed || d.Partitions[0].Start != int64(end) {
+					w.Errorf("got %+v, want the start at %d and %d expired", d.Partitions[0], end, missed)
+				}
+			}
+			if !inOneFile {
+				fold()
+			}
+			w.Skip(orders, 2, hole.LostCatalog)
+			w.commit("g", orders, 1)
+			w.commit("late", orders, 0)
+			fold()
+			expire(3, 0)
+			if d := w.describe("late"); d.Expired != 1 {
+				w.Errorf("a group that has missed one event is said to have lost %d", d.Expired)
+			}
+
+			w.Skip(orders, 2, hole.LostCatalog)
+			fold()
+			expire(5, 0)
+
+			w.Produce(orders)
+			fold()
+			expire(6, 5)
+		})
+	}
 }
