@@ -93,7 +93,7 @@ var formats = []format{{
 }, {
 	topic: "avro_trips", typ: sr.TypeAvro, extra: ",ratio,token,due,fee,fare,total",
 	versions: [2]string{avroSchema("int", "float", "", ""),
-		avroSchema("long", "double", `,{"name":"lon","type":["null","double"],"default":null}`, `,{"name":"tip","type":["null","int"],"default":null}`)},
+		avroSchema("long", "float", `,{"name":"lon","type":["null","double"],"default":null}`, `,{"name":"tip","type":["null","int"],"default":null}`)},
 	encoder: func(t *testing.T, text string) func(int, row) []byte {
 		schema := avro.MustParse(text)
 		return func(i int, trip row) []byte {

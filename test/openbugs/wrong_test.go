@@ -10,14 +10,6 @@ func TestARestoreNeitherSkipsNorSalvagesRefusedEvents(t *testing.T) {
 	play(t, "record/refused_events_become_a_hole.py")
 }
 
-func TestFiltersOnAWidenedFloatAgreeWithItsCells(t *testing.T) {
-	play(t, "capture/widened_float_is_filtered_as_a_float.py")
-}
-
-func TestARetypedProtobufFieldShowsWhatItsDecoderGives(t *testing.T) {
-	play(t, "capture/protobuf_name_differs_from_the_decoder.py")
-}
-
 func TestAnOpenTransactionStopsNoRetention(t *testing.T) {
 	play(t, "core/retention_waits_for_the_table.py")
 }

@@ -21,15 +21,16 @@ import (
 const (
 	waves      = 4
 	waveEvents = 50
-	// The later schema widens n and f, and adds a field at each depth.
+	// The later schema widens n, and adds a field at each depth.
 	parcelSchema = `{"type": "record", "name": "Parcel", "fields": [
 		{"name": "n", "type": "%s"},
-		{"name": "f", "type": "%s"},
+		{"name": "f", "type": "float"},
+		{"name": "g", "type": "double"},
 		{"name": "s", "type": ["null", "string"]},
 		{"name": "price", "type": {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 2}},
 		{"name": "due", "type": {"type": "int", "logicalType": "date"}},
-		{"name": "place", "type": {"type": "record", "name": "Place", "fields": [{"name": "x", "type": "%[1]s"}%[3]s]}},
-		{"name": "stops", "type": {"type": "array", "items": "Place"}}%[3]s]}`
+		{"name": "place", "type": {"type": "record", "name": "Place", "fields": [{"name": "x", "type": "%[1]s"}%[2]s]}},
+		{"name": "stops", "type": {"type": "array", "items": "Place"}}%[2]s]}`
 	addedField = `, {"name": "added", "type": ["null", "int"], "default": null}`
 )
 
@@ -37,14 +38,12 @@ const (
 func parcel(schemaID, i int, later bool) []byte {
 	n, wave := int64(i-100), i/waveEvents
 	b := binary.AppendVarint(binary.BigEndian.AppendUint32([]byte{0}, uint32(schemaID)), n)
-	switch f := float64(n) / 10; {
-	case i == 120:
-		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(math.NaN()))
-	case later:
-		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(f))
-	default:
-		b = binary.LittleEndian.AppendUint32(b, math.Float32bits(float32(f)))
+	f := float64(n) / 10
+	if i == 120 {
+		f = math.NaN()
 	}
+	b = binary.LittleEndian.AppendUint32(b, math.Float32bits(float32(f)))
+	b = binary.LittleEndian.AppendUint64(b, math.Float64bits(f))
 	// Only the second wave has nulls, and the last has strings longer than a bound.
 	if s := fmt.Sprintf([]string{"A%02d", "b%02d", "é%02d", "😀 and a long way on %02d"}[wave], i%waveEvents); wave == 1 && i%2 == 0 {
 		b = append(b, 0)
@@ -71,9 +70,9 @@ func parcels(t *testing.T) session {
 	harness.Must(t, err)
 	s, client := open(t, c, query.Config{}), c.Client()
 	for wave := range waves {
-		later, schema := wave >= 2, fmt.Sprintf(parcelSchema, "int", "float", "")
+		later, schema := wave >= 2, fmt.Sprintf(parcelSchema, "int", "")
 		if later {
-			schema = fmt.Sprintf(parcelSchema, "long", "double", addedField)
+			schema = fmt.Sprintf(parcelSchema, "long", addedField)
 		}
 		id, err := registry.RegisterSchema(t.Context(), "parcels-value", sr.Schema{Schema: schema}, -1, -1)
 		harness.Must(t, err)
@@ -112,7 +111,7 @@ func TestPruningAndSchemaChanges(t *testing.T) {
 
 	run("files are skipped", func(s session) {
 		for _, condition := range []string{
-			"n = 7", "n < -60", "n IN (1, 5, 9)", "n = 1 OR n = 70", "n + 1 > 90", "f > 9", "s = 'b01'", "s LIKE 'é%'", "s IS NULL",
+			"n = 7", "n < -60", "n IN (1, 5, 9)", "n = 1 OR n = 70", "n + 1 > 90", "f > 9", "g > 9", "s = 'b01'", "s LIKE 'é%'", "s IS NULL",
 			"price BETWEEN -1 AND -0.5", "due > DATE '1970-03-01'", "place.x > 60", "_kafka_offset >= 150",
 			"_kafka_timestamp < now() - INTERVAL 12 HOURS",
 		} {
@@ -164,11 +163,12 @@ func edges() []string {
 	conditions := []string{
 		"s IS NULL", "s IS NOT NULL", "added IS NULL", "place.added IS NULL", "place IS NULL", "stops[1].x = 3", "n NOT IN (0, NULL)",
 		"s COLLATE NOCASE = 'a01'", "s ILIKE 'B%'", "n::VARCHAR > '5'", "place.x::VARCHAR > '5'", "TRY_CAST(s AS INT) IS NULL",
-		"TRY_CAST(place.x AS UTINYINT) IS NULL", "-n > 60", "abs(n) = 99", "isnan(f)", "n < place.x", "n % 50 = 0",
+		"TRY_CAST(place.x AS UTINYINT) IS NULL", "-n > 60", "abs(n) = 99", "isnan(f)", "isnan(g)", "n < place.x", "n % 50 = 0",
 	}
 	for column, constants := range map[string][]string{
 		"n":       {"-51", "-50", "49.5"},
 		"f":       {"-5.1", "-5.1::FLOAT", "9.9", "'nan'::DOUBLE"},
+		"g":       {"-5.1", "-5.1::FLOAT", "9.9", "'nan'::DOUBLE"},
 		"s":       {"'A49'", "'é00'", "'😀 and a long way on 49'"},
 		"price":   {"-0.25", "12.251"},
 		"due":     {"DATE '1969-12-31'", "TIMESTAMP '1969-12-31 12:00'"},

@@ -66,6 +66,16 @@ func (c *Column) Holds(other *Column) bool {
 	return c.Type() == other.Type() || c.Kind == Long && other.Kind == Int || c.Kind == Double && other.Kind == Float
 }
 
+// IsWidenedFloatIn reports whether n is a float that a later tree has as a double. One in a list
+// or a map does not count, since no engine filters those as it reads a file.
+func (n *Node) IsWidenedFloatIn(later *Tree) bool {
+	if n.Kind != Float || n.Rep > 0 {
+		return false
+	}
+	now := later.Node(n.ID)
+	return now != nil && now.Kind == Double
+}
+
 // LastID returns the highest field id in columns.
 func LastID(columns []Column) int {
 	last := 0

@@ -12,8 +12,8 @@ import (
 
 // fillKey is the same for Fills that differ only in their Plans.
 func fillKey(f shred.Fill) string {
-	return fmt.Sprintf("%d %d %t %d %t %q %d %t %x %d %d %s %v %t %q",
-		f.Column, f.From, f.Cast, f.Factor, f.Exact, f.Symbols, f.Branch, f.Lowers, f.Default, f.DefaultOf, f.DeclaredIn, f.Text, f.Wraps, f.OrDefault, f.Unset)
+	return fmt.Sprintf("%d %d %t %d %t %q %d %t %x %d %d %s %v %t %q %s",
+		f.Column, f.From, f.Cast, f.Factor, f.Exact, f.Symbols, f.Branch, f.Lowers, f.Default, f.DefaultOf, f.DeclaredIn, f.Text, f.Wraps, f.OrDefault, f.Unset, f.ReadAs)
 }
 
 // An effect is what a Fill does to one column.
@@ -83,6 +83,21 @@ func widenedCopies(old shred.Layout, tree *column.Tree) (ids []int) {
 		}
 		if was.Type() != is.Type() && !was.Holds(from.Column) {
 			ids = append(ids, f.Column)
+		}
+	}
+	return ids
+}
+
+// widenedFloats returns the columns that were floats in old, and are doubles. Their cells stay, but engines
+// round a filter's constant to the type that a file has, so 0.1 would equal 0.10000000149 until that is written again.
+func widenedFloats(old shred.Layout, tree *column.Tree) (ids []int) {
+	before, err := column.NewTree(old.Columns())
+	if err != nil {
+		return nil
+	}
+	for _, leaf := range before.Leaves {
+		if leaf.IsWidenedFloatIn(tree) {
+			ids = append(ids, leaf.ID)
 		}
 	}
 	return ids

@@ -137,13 +137,16 @@ func (r *relater) copyInto(to *column.Node, s donor, all []donor, isHolder bool)
 		if !from.Nested() {
 			f.Symbols = s.symbols
 		}
+		if shred.HoldsIntegers(to.Column) && shred.HoldsIntegers(from.Column) {
+			f.ReadAs = s.readAs
+		}
 		if s.absent != nil && !r.describeDefault(&f, to, s.absent) {
 			return false
 		}
 		if s.gainsPresence {
 			f.Unset = r.speller.Spell(s.stored, r.layout.Plans[s.plan], nil)
 		}
-		f.Cast = !isCopy || f.Exact || f.Symbols != nil
+		f.Cast = !isCopy || f.Exact || f.Symbols != nil || f.ReadAs != ""
 	}
 
 	// A Shredder leaves out a Fill that fails these checks.

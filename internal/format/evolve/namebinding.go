@@ -36,6 +36,8 @@ type donor struct {
 	symbols map[string]string
 	// IsInteger says that it is an enum or a boolean, and that the reader takes it for its number.
 	isInteger bool
+	// readAs is the reader's type, if it is a Protobuf integer that lacks some of this one's values.
+	readAs shred.Integer
 	// absent is the reader's field, if that has a default where this one is absent and null.
 	absent *member
 	// gainsPresence says that it shows its zero when it is absent, and that the reader's field is null then.
@@ -433,7 +435,7 @@ func (g *group) hasOnlyItsField(id int) bool {
 	isShown := map[*shred.Field]bool{}
 	for _, s := range g.donors {
 		if !s.lent {
-			isShown[s.stored] = s.symbols == nil && s.absent == nil && !s.gainsPresence
+			isShown[s.stored] = s.symbols == nil && s.readAs == "" && s.absent == nil && !s.gainsPresence
 		}
 	}
 	return !slices.ContainsFunc(g.natives, func(m *member) bool { return m.stored.Column == id && !isShown[m.stored] })

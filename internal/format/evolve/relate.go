@@ -82,7 +82,7 @@ func relate(old, l shred.Layout, schemas map[int]shred.Schema) (_ shred.Layout, 
 	r.layout.Outlines = r.packedOutlines()
 	r.layout.Fills = joinFills(r.added)
 	r.layout.Lacking = shred.SortedSet(r.membersOf(r.lacking))
-	changed = slices.Concat(changed, changedFills(r.layout, old, len(old.Plans)), changedEchoes(r.layout, old), widenedCopies(old, r.tree), r.promoted)
+	changed = slices.Concat(changed, changedFills(r.layout, old, len(old.Plans)), changedEchoes(r.layout, old), widenedCopies(old, r.tree), widenedFloats(old, r.tree), r.promoted)
 	r.noteGains(old, changed)
 	if !maps.Equal(r.layout.AmbiguousUnits(), old.AmbiguousUnits()) || r.layout.NamesMoreNumbers(old) {
 		reread(&r.layout, l.Version)

@@ -500,6 +500,9 @@ func (r *relater) addReading(g *group, writer *version, got reading, reader *mem
 			s.isInteger = isReadAsInteger(s.leaf().stored, reader.leaf().stored)
 			s.symbols = r.recodedSymbols(s.leaf(), reader.leaf(), s.isInteger)
 			s.followPresence(reader)
+			if writer.language == shred.Protobuf {
+				s.readAs = shred.ReadAs(s.leaf().stored, reader.leaf().stored)
+			}
 		}
 		g.donors = append(g.donors, s)
 	}

@@ -24,6 +24,8 @@ const (
 func (f *fill) castsSoundly() bool {
 	to, from := f.to, f.from
 	switch {
+	case f.ReadAs != "":
+		return HoldsIntegers(to.Column) && HoldsIntegers(from.Column)
 	case f.Exact:
 		return IsFloating(to.Kind) && IsInteger(from.Kind)
 	case f.Factor != 0:
@@ -43,6 +45,8 @@ func (f *fill) castsSoundly() bool {
 // addCast is addConverted for the further pairs of types that mix.holds allows, other than text.
 func addCast(to *column.Vector, rep uint8, from *column.Vector, value int, f *Fill) (fits bool) {
 	switch kind, factor := to.Leaf.Kind, f.Factor; {
+	case f.Cast && f.ReadAs != "":
+		return addUnscaled(to, rep, f.ReadAs.read(unscaledAt(from, value)))
 	case f.Exact && !isExactIn(kind, from.Numbers[value]):
 		return false
 	case f.Cast && IsInteger(kind) && from.Leaf.Kind == column.String: // an enum's symbol, or its digits

@@ -37,6 +37,8 @@ type Fill struct {
 	Factor int64 `json:"factor,omitempty"`
 	// Exact says that an integer which Column would round does not fit.
 	Exact bool `json:"exact,omitempty"`
+	// ReadAs is the Protobuf type of an integer's reader, if that lacks some of From's values.
+	ReadAs Integer `json:"read_as,omitempty"`
 	// Symbols has what the readers of a later version get for some symbols of an enum.
 	Symbols map[string]string `json:"symbols,omitempty"`
 	// Branch is a record in a union that is the whole value. From lies in it, and Column as deep in the whole row.

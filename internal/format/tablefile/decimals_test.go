@@ -29,7 +29,7 @@ func TestANumberThatBecomesADecimalIsInEachColumnThatHoldsIt(t *testing.T) {
 		{protobuf("uint32", "uint64"), "\x02\x00\x08\x05", "n=5 n_decimal=" + wide(9, "\x05")},
 		{protobuf("uint32", "uint64"), "\x02\x00", "n=0 n_decimal=" + wide(9, "\x00")},
 		{protobuf("uint32", "uint64"), "\x02\x00\x08" + allOnes, "n_decimal=\x00" + wide(8, "\xff")},
-		{protobuf("int64", "uint64"), "\x01\x00\x08" + allOnes, "n=-1 n_decimal=" + wide(9, "\xff")},
+		{protobuf("int64", "uint64"), "\x01\x00\x08" + allOnes, "n=-1 n_decimal=\x00" + wide(8, "\xff")},
 		{protobuf("int32", "uint64"), "\x02\x00\x08\x80\x80\x80\x80\x08", "n_decimal=" + wide(9, "\x00\x80\x00\x00\x00")},
 		{protobuf("repeated uint32", "repeated uint64"), "\x02\x00\x0a\x01\x05", "n.element0=5 n_list.element0=" + wide(9, "\x05")},
 		{avro(decimal(2, 0), decimal(12, 0)), "\x02\x02\x63", "n=99 n_decimal=99"},

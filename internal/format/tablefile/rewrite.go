@@ -190,6 +190,9 @@ func (r *Rewriter) open(b *batch) error {
 	if r.Refill && slices.ContainsFunc(b.tree.Root.Children, func(n *column.Node) bool { return parquetName(n) != n.Name }) {
 		r.gained++ // the input may have the name that an engine refuses
 	}
+	if r.Refill && slices.ContainsFunc(b.tree.Leaves, func(n *column.Node) bool { return n.IsWidenedFloatIn(tree) }) {
+		r.gained++ // engines would round their filters for the input
+	}
 	r.old = b
 	r.from = make([]column.Position, len(b.vectors))
 	r.to = make([]column.Position, len(b.vectors))
