@@ -90,6 +90,19 @@ func TestAValueWithoutASchemaIDFollowsOnlyTheSchemaThatIsNamedForIt(t *testing.T
 	example{"behind a frame", string(frame(1)) + "hello", "typed", row{"value": "hello"}}.run(t, bytes)
 }
 
+func TestAValueWhoseNamedSchemaCannotBeUsedHasAnError(t *testing.T) {
+	tb := evolvedTable(t, shred.Layout{Extra: true, Unframed: []shred.ValueSchema{{ID: 9}}})
+	for value, want := range map[string]string{
+		"\x0e\x08Oslo": "table.value.schema.id names schema 9, which is unknown or cannot be used",
+		"\x00\x08Oslo": "table.value.schema.id names schema 9, which is unknown or cannot be used",
+		`{"id":7}`:     "",
+	} {
+		if got, _ := tb.shred(t, []byte(value)); string(got.Unfit) != want {
+			t.Errorf("%q has the error %q, want %q", value, got.Unfit, want)
+		}
+	}
+}
+
 func TestPlainJSONKeepsItsWayBesideValuesWithoutASchemaID(t *testing.T) {
 	old, err := evolve.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"properties":{"id":{"type":"string"}}}`}})
 	check(t, err)

@@ -468,6 +468,8 @@ func (s *Shredder) explainUntyped() {
 		s.misfit(nil, "the value is null")
 	case s.namesForeign():
 		s.unfit = fmt.Appendf(s.unfit, "schema id %v belongs to another topic; if it is right, register that schema for this one too", s.named.name)
+	case len(s.plans) == 0 && s.unframedSchema() != 0 && !s.isPlainObject(s.in, 0) && (!s.named.found || !s.hasColumns):
+		s.unfit = fmt.Appendf(s.unfit, "table.value.schema.id names schema %d, which is unknown or cannot be used", s.unframedSchema())
 	case len(s.plans) == 0 && !s.hasColumns: // any bytes may begin as a frame does
 	case s.named.found:
 		s.unfit = fmt.Appendf(s.unfit, "unknown schema id %v", s.named.name)
