@@ -13,18 +13,15 @@ The README repeats this list, worst first. Those with no link are told below.
 - After a restore, and once in a group of KIP-848, consumers did not get some events within 90 s
 - With the newest offset records and log objects lost, a restore can lose a confirmed transaction, or leave part of one only in salvage ([runs](runs-transactions.md))
 - A restore from an old file only salvages the unfolded events of newer topics, without their offsets
-- `tarn erase --where` with a subquery on another table may give a clean receipt, though that table hid a row
 - If an erasure's order has lost both copies, a restore says so, but goes on
 - A restore withholds all unknown topics from salvage if an erasure or a deletion of level 6 may concern them
 - One wrong `--log-endpoints` value, or nodes with different `--log-zones`, can leave an event in one zone only ([note](bugs/log-buckets-at-another-address.md))
 - A restore may reuse offsets if late claims are lost, or a cut-off sequencer's statement is stale ([witnesses](witnesses.md))
 - Only a clock stops a frozen writer after a restore, if its last link or two log buckets are lost ([chains](chains.md))
 - Once an event has expired, another with its sequence numbers passes for its retry, one time in two billion ([note](bugs/used-numbers.md))
-- One random history of schemas, seed 113, gives a cell that the format's decoder does not
 - `latest` misses deletes in Avro without a schema id under `table.columns=none`, and may lag an erasure until it is `hidden`
 - If a JSON Schema declares both `t` and `T`, a query of `T` gives the values of `t`
 - A time that was first inferred as a string stays text under a later schema, and `infinity` in nanoseconds shows as 2262
-- A row whose `table.value.schema.id` cannot be used has no columns, and no error
 - `latest` differs from Postgres after a column is renamed, given a default, or dropped and added again, and for some toasted arrays ([schemas](carried-schemas.md))
 - Switching `latest` on shows a deleted key, if its tombstone has already left another partition ([floor](latest-floor.md))
 - A schema id from another registry that matches one of the topic's gives wrong columns, with no error ([values](values-without-a-frame.md))
@@ -94,6 +91,8 @@ At a load of 300 to 420, `TestFranzGosOwnTests` with the race detector failed in
 
 ## Understood
 
+- The random history of schemas with seed 113 fails by a gap in its judge. A Protobuf record `price` is renamed `place`, gets other members, and becomes an Avro string. No decoder reads the old row, and it shows its own record
+  as exact text, as the rule allows. The judge first drops a member whose name the later record has under another number.
 - A user who is granted `__consumer_offsets` by name sees all groups' and topics' names, as on Kafka. A client that makes its connections look slow bears on avoiding a broker.
 - A restore from an old file only salvages the unfolded events of newer topics and partitions, and calls compacted offsets lost.
 - An idle cluster notices lost backups only after five minutes, and `tarn check` does not report them.

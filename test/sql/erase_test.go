@@ -152,6 +152,38 @@ func TestAnErasureTakesNoTextThatOnlyConvertsToTheValue(t *testing.T) {
 	}
 }
 
+func TestAnErasureRefusesASubqueryThatCannotJudgeItsRows(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, StoreProfile: "none"})
+	s, client := open(t, c, query.Config{}), c.Client()
+	send := func(topic string, total int, values ...string) {
+		for _, value := range values {
+			harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: topic, Value: []byte(value)}).FirstErr())
+		}
+		s.await(topic, total)
+	}
+	for _, topic := range []string{"orders", "people", "consents"} {
+		c.CreateTopic(topic, 1)
+	}
+	send("orders", 2, `{"buyer":"ana","phone":"17"}`, `{"buyer":"bo","phone":"017"}`)
+	send("people", 2, `{"name":"ana","phone":"17"}`, `{"name":"bo","phone":"017"}`)
+	send("consents", 1, `{"name":"ana"}`)
+	send("consents", 2, `bo, as text`)
+
+	for condition, want := range map[string]string{
+		"buyer IN (SELECT name FROM people WHERE phone = '17')":    "0 ? ",
+		"buyer IN (SELECT name FROM people WHERE phone = 17)":      "live.people, in which it cannot judge 1 of the rows exactly, such as 0:1",
+		"buyer NOT IN (SELECT name FROM consents WHERE name > '')": "live.consents, in which it cannot judge 1 of the rows exactly, such as 0:1",
+		"buyer IN (SELECT name FROM tables.consents)":              "tables.consents, in which",
+	} {
+		selected, err := s.Select(t.Context(), "orders", condition)
+		if got := spellOffsets(selected.Sure) + " ? " + spellOffsets(selected.Unsure); got != want && !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s gives %q, %v; want %q", condition, got, err, want)
+		}
+	}
+}
+
 func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -55,6 +55,7 @@ type selector struct {
 	fields []field
 	terms  []term
 	casts  casts
+	others []*table // that subqueries read
 
 	sure, unsure []erasure.Range
 }
@@ -65,6 +66,11 @@ func (e *Engine) Select(ctx context.Context, name, condition string) (selected e
 	if err != nil {
 		return selected, err
 	}
+	for _, t := range s.others {
+		if err := e.checkOther(ctx, t, s.casts); err != nil {
+			return selected, err
+		}
+	}
 	warn := func(warning string) { selected.Warnings = append(selected.Warnings, warning) }
 	if _, err := e.Run(ctx, Request{SQL: s.statement(condition), Warn: warn}, s); err != nil {
 		return selected, err
@@ -72,6 +78,25 @@ func (e *Engine) Select(ctx context.Context, name, condition string) (selected e
 	selected.Sure = erasure.NewSet(s.sure...)
 	selected.Unsure = erasure.NewSet(s.unsure...).Without(selected.Sure)
 	return selected, nil
+}
+
+// checkOther fails if a subquery's table has a row that it cannot judge. Nothing
+// tells which events that row would add, or with NOT IN would have saved.
+func (e *Engine) checkOther(ctx context.Context, t *table, k casts) error {
+	s := &selector{table: t, casts: k}
+	s.findTerms([]string{"true"})
+	rounded := []string{"false"}
+	for _, f := range s.fields {
+		rounded = append(rounded, k.mayRound(f.sql(), f.Column))
+	}
+	if _, err := e.Run(ctx, Request{SQL: s.statement(strings.Join(rounded, " OR "))}, s); err != nil {
+		return err
+	}
+	if unsure := erasure.NewSet(s.unsure...); len(unsure) > 0 {
+		return fmt.Errorf("the condition reads %s.%s, in which it cannot judge %d of the rows exactly, such as %d:%d; run the subquery in `tarn sql`, and give the right values as a list",
+			t.namespace, t.name, unsure.Count(), unsure[0].Partition, unsure[0].First)
+	}
+	return nil
 }
 
 // newSelector plans the condition by itself, to learn what it reads and converts.
@@ -97,6 +122,7 @@ func (e *Engine) newSelector(ctx context.Context, name, condition string) (_ *se
 		return nil, err
 	}
 	s.findTerms(alternatives)
+	s.others = slices.DeleteFunc(tables, func(t *table) bool { return t == s.table })
 	return s, nil
 }
 
@@ -140,7 +166,7 @@ func (s *selector) statement(condition string) string {
 		list[i] = fmt.Sprintf("(%s) AS _kafka_%d", list[i], i)
 	}
 	for i, reason := range reasons {
-		reasons[i] = fmt.Sprintf("SELECT %s FROM %s.%s WHERE %s", strings.Join(list, ", "), live, identifier(s.table.name), reason)
+		reasons[i] = fmt.Sprintf("SELECT %s FROM %s.%s WHERE %s", strings.Join(list, ", "), s.table.namespace, identifier(s.table.name), reason)
 	}
 	return strings.Join(reasons, "\nUNION ALL ")
 }
