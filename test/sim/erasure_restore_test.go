@@ -262,3 +262,34 @@ func TestARestoreFromABackupThatIsOlderThanAnErasureKeepsOnlyCommittedTransactio
 		})
 	}
 }
+
+// No compactor runs, so only their segments have the events, and the backup's ledger knows of no transaction.
+func TestSalvageLeavesOutOnlyTheEventsInDoubtThatAreErasedOrDeleted(t *testing.T) {
+	deleteTwo := func(c *clerk) {
+		admin := kadm.NewClient(c.newClient())
+		defer admin.Close()
+		must(admin.DeleteRecords(c.t.Context(), kadm.Offsets{ledgerTopic: {0: {Topic: ledgerTopic, At: 2}}}))
+	}
+	for name, scene := range map[string]struct {
+		remove   func(*clerk)
+		salvaged string
+	}{
+		"erased":  {func(c *clerk) { c.order() }, "first third later"},
+		"deleted": {deleteTwo, "third aborted later"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withClerk(t, time.Minute, uncompacted, func(c *clerk) {
+				c.compactors()[0].process().kill()
+				old := c.backUp()
+				c.transact("a=first "+c.person+"=second b=third", kgo.TryCommit)
+				c.transact(c.person+"=aborted", kgo.TryAbort)
+				scene.remove(c)
+				c.transact("c=later", kgo.TryCommit)
+				c.loseBackups(c.t)
+				must(c.tryToRestore(old))
+				c.acceptRestore()
+				c.wantRead(c.t, kgo.ReadCommitted(), salvageTopic, scene.salvaged)
+			})
+		})
+	}
+}

@@ -109,29 +109,42 @@ func (b *builder) takeDoubtful(ctx context.Context, d *doubtfulBlock) error {
 		if !salvages {
 			continue
 		}
-		batches, err := d.eventsOf(s)
-		if err != nil {
-			return err
-		}
-		if _, err := b.salvageUnlessErased(ctx, ref.Segment, d.entry.Lane, s.Slot, batches); err != nil {
+		if err := b.salvageSpan(ctx, d.block, s); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// eventsOf returns a span's as batches.
-func (d *doubtfulBlock) eventsOf(s placedSpan) ([]byte, error) {
-	batches, err := d.entry.Batches(d.block, s.Slot)
-	if err != nil {
-		return nil, err
+// salvageSpan leaves out the events that may have been erased or deleted.
+func (b *builder) salvageSpan(ctx context.Context, block *segment.Block, s placedSpan) (err error) {
+	t := s.table
+	if t.removals == nil {
+		if t.removals, err = b.removalsOf(ctx, t); err != nil {
+			return err
+		}
 	}
+	batches, err := s.entry.Batches(block, s.Slot)
+	if err != nil {
+		return err
+	}
+
+	mayBeErased := b.mayBeErased(s, t.removals)
 	events := record.NewBuilder(nil, 0)
 	err = record.Scan(batches, func(i record.Offset, r *record.Record) error {
-		if offset := d.entry.Runs[s.Slot].First + i; s.First <= offset && offset < s.End {
+		switch offset := s.entry.Runs[s.Slot].First + i; {
+		case offset < s.First || offset >= s.End:
+		case mayBeErased(offset):
+			b.salvage.withheld++
+		default:
 			events.Add(r)
 		}
 		return nil
 	})
-	return events.Finish(), err
+	kept := events.Finish()
+	if err != nil || len(kept) == 0 {
+		return err
+	}
+	_, err = b.salvageRecords(ctx, s.entry.Lane, s.Slot, kept)
+	return err
 }

@@ -51,7 +51,7 @@ type salvage struct {
 	batch   lane.Batch
 }
 
-// salvageUnlessErased is the only way into the side topic. It returns how many records some batches of a segment have.
+// salvageUnlessErased is for batches of a segment that have no offsets. It returns how many records they have.
 func (b *builder) salvageUnlessErased(ctx context.Context, segment string, id lane.ID, slot lane.Slot, batches []byte) (record.Offset, error) {
 	if b.mayHoldErased(segment, id, slot) {
 		return b.withholdRecords(ctx, id, slot, batches)
@@ -59,7 +59,7 @@ func (b *builder) salvageUnlessErased(ctx context.Context, segment string, id la
 	return b.salvageRecords(ctx, id, slot, batches)
 }
 
-// salvageRecords adds one slot's batches, of a stray block, and returns how many records they have.
+// salvageRecords adds one slot's batches, none of whose events may be erased, and returns how many records they have.
 func (b *builder) salvageRecords(ctx context.Context, id lane.ID, slot lane.Slot, batches []byte) (count record.Offset, _ error) {
 	s := &b.salvage
 	if s.topic == nil {

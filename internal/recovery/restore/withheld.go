@@ -1,7 +1,7 @@
 package restore
 
 // A stray block's events have no offsets. So those that were erased or deleted, and producers' retries of them, cannot
-// be told from the others, and no block that may have one is salvaged.
+// be told from the others, and no block that may have one is salvaged. Events in doubt have offsets, and are judged one by one.
 
 import (
 	"context"
@@ -34,6 +34,8 @@ type bans struct {
 
 	starts map[topicPartition]start    // the highest that any object has
 	places map[topicPartition]laneSlot // as those objects tell them
+
+	vague map[topic.ID]bool // an order or some starts cannot be read, so no offset is known to be clear
 }
 
 // A start is a partition's log start offset, which no block reaches below that was uploaded after a generation.
@@ -43,7 +45,10 @@ type start struct {
 }
 
 func newBans() bans {
-	return bans{slots: map[laneSlot]cluster.Generation{}, placed: map[topicPartition]cluster.Generation{}, starts: map[topicPartition]start{}, places: map[topicPartition]laneSlot{}}
+	return bans{
+		slots: map[laneSlot]cluster.Generation{}, placed: map[topicPartition]cluster.Generation{},
+		starts: map[topicPartition]start{}, places: map[topicPartition]laneSlot{}, vague: map[topic.ID]bool{},
+	}
 }
 
 // banErased goes by an order's slots, unless a restore may have given its partitions new ones.
@@ -74,6 +79,9 @@ func (b *builder) banSalvage(id topic.ID, partition int32, through cluster.Gener
 	through += namingLag
 	at := topicPartition{id, partition}
 	b.bans.placed[at] = max(b.bans.placed[at], through)
+	if partition == anyPartition {
+		b.bans.vague[id] = true
+	}
 	if t := b.logged.ByID(id); t == nil || !t.Has(partition) {
 		b.bans.unplaced = max(b.bans.unplaced, through)
 		b.bans.anyUnplaced = true
@@ -96,6 +104,43 @@ func (b *builder) mayHoldErased(segment string, id lane.ID, slot lane.Slot) bool
 		}
 	}
 	return b.bans.anyUnplaced && uploaded <= b.bans.unplaced
+}
+
+// removals are what is known to have left one topic, by offset.
+type removals struct {
+	erased erasure.Set
+	starts index.Offsets // of the restored table
+	filed  index.Offsets // where any table file ends
+}
+
+func (b *builder) removalsOf(ctx context.Context, t *table) (*removals, error) {
+	r := &removals{erased: erasure.Banned(b.orders[t.ID]), filed: b.endsOfFiles(t)}
+	err := damage.Insist(ctx, func() (err error) {
+		r.starts, err = b.index.Starts(ctx, t.root)
+		return err
+	})
+	if damage.Is(err) {
+		return r, nil // limitStarts reports it, and readStrayStart has banned the topic if they were new
+	}
+	return r, err
+}
+
+// mayBeErased returns mayHoldErased for each offset of a span.
+func (b *builder) mayBeErased(s placedSpan, r *removals) func(record.Offset) bool {
+	isSuspect := b.mayHoldErased(firstCopy(s.entry.Block).Segment, s.entry.Lane, s.Slot)
+	// A revived partition's slot may have been another's, whose offsets these would then be.
+	logged := b.logged.ByID(s.table.ID)
+	isPlaced := logged != nil && logged.Has(s.partition)
+	if isSuspect && (!isPlaced || b.bans.vague[s.table.ID]) {
+		return func(record.Offset) bool { return true }
+	}
+
+	from := max(r.starts.At(s.partition), b.bans.starts[topicPartition{s.table.ID, s.partition}].offset)
+	if isSuspect {
+		// An erasure's search finds aborted events only until they are folded, so its order may lack some below there.
+		from = max(from, r.filed.At(s.partition))
+	}
+	return func(offset record.Offset) bool { return offset < from || r.erased.Has(s.partition, offset) }
 }
 
 // noteStarts takes those of an object. The caller holds b.mu.
