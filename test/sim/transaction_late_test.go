@@ -12,6 +12,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func (x *transactor) starting() *kmsg.InitProducerIDRequest {
@@ -54,6 +55,48 @@ func TestAClientThatWouldForgetItsTransactionGetsNoNewEpochInIt(t *testing.T) {
 		x.abort()
 		x.want(resume(x, "kafka-python"), nil)
 		x.want(resume(x, "kafka-python"), nil)
+	})
+}
+
+func TestAClientThatDropsRequestsIsToldToAbortAfterItsCoordinatorIsLost(t *testing.T) {
+	tier.Slow(t)
+	transactionScript(t, func(t *testing.T, w *world, x *transactor) {
+		dial := func(broker int32, library string) rawConn {
+			conn := w.dialSilently(t, broker)
+			askRaw[*kmsg.ApiVersionsResponse](conn, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: library, ClientSoftwareVersion: "3.0.12"})
+			return conn
+		}
+		lookUp := func(conn rawConn, name string) int16 {
+			return askRaw[*kmsg.FindCoordinatorResponse](conn, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: name, CoordinatorType: 1}).ErrorCode
+		}
+		w.newTransactor(t, "idle", time.Minute)
+		time.Sleep(time.Minute)
+		lost := w.find(t, 1)
+		other := 1 - lost
+		conn := dial(other, "kafka-python")
+		x.want(lookUp(conn, "x"), nil)
+
+		w.brokers()[lost].process().kill()
+		for w.find(t, 1) == lost {
+			time.Sleep(100 * time.Millisecond)
+		}
+		x.want(lookUp(dial(other, "apache-kafka-java"), "x"), nil)
+		x.want(lookUp(conn, "new"), nil)
+		x.want(lookUp(conn, "x"), kerr.GroupAuthorizationFailed)
+		x.want(lookUp(conn, "x"), nil)
+
+		// Only a producer that has not found the next coordinator can still dial the last.
+		time.Sleep(5 * time.Minute)
+		x.write("t", "a").commit()
+		x.want(lookUp(dial(other, "kafka-python"), "x"), nil)
+		x.want(lookUp(dial(other, "kafka-python"), "idle"), kerr.GroupAuthorizationFailed)
+
+		// A broker that starts alone has seen no loss, but follows one.
+		w.brokers()[other].process().kill()
+		time.Sleep(time.Minute)
+		w.restartAll(w.brokers()[other : other+1])
+		time.Sleep(rejoinTime)
+		x.want(lookUp(dial(other, "kafka-python"), "x"), kerr.GroupAuthorizationFailed)
 	})
 }
 

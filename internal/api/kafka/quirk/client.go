@@ -32,6 +32,8 @@ type Client struct {
 
 	isMember, isNoConsumer atomic.Bool // see NoticeRequest
 
+	toldOfLoss atomic.Int64 // see AbortAtLookUp
+
 	// These are set by NoticeProduce. Only the goroutine that calls it may ask about them.
 	sendsWhole bool
 	producer   record.ProducerID // KafkaJS gives each producer its own connections

@@ -32,6 +32,9 @@ type Profile struct {
 	// ForgetsTransactions: when a batch is refused for its epoch or its order, it asks for a new epoch by itself,
 	// and forgets that it had a transaction. Its commit then sends nothing, and succeeds.
 	ForgetsTransactions bool
+	// DropsUndialledRequests: if it cannot dial the coordinator of its transaction, it drops the request and looks for
+	// another. Its commit then succeeds without those events. See Client.AbortAtLookUp.
+	DropsUndialledRequests bool
 	// MetadataMinAge is how long it goes without asking for metadata again, whatever it is told.
 	// It holds a refused partition back meanwhile, and keeps a leader that has died.
 	MetadataMinAge time.Duration
@@ -131,7 +134,11 @@ func profileOf(name, version string) Profile {
 	case sarama:
 		return Profile{mayRestamp: true, isSarama: true, followsController: true, retriesByDefault: true, ceiling: saramaCeiling}
 	case kafkaPython:
-		return Profile{consumerFailsAtHangUps: true, DropsRepliesAtHangUps: true, ForgetsTransactions: true, followsController: true, retriesByDefault: atLeast(version, 3, 0, 0), ceiling: kafkaPythonCeiling}
+		isThree := atLeast(version, 3, 0, 0)
+		return Profile{
+			consumerFailsAtHangUps: true, DropsRepliesAtHangUps: true, ForgetsTransactions: true, DropsUndialledRequests: isThree,
+			followsController: true, retriesByDefault: isThree, ceiling: kafkaPythonCeiling,
+		}
 	case tarnsTools:
 		return Profile{IgnoresMetadata: true}
 	}

@@ -1,0 +1,21 @@
+# kafka-python reported a commit without its events after its coordinator was killed
+
+**Found by** independent testing of the clients, on Apache Kafka too.
+
+**How it showed.** After one kill, four of four producers waited for two minutes in `commit_transaction()`, which then returned. Their events were never written.
+
+**Cause.** In release 3.0.12, `Sender._maybe_send_pending_request` drops its request if `await_ready` raises, and only looks for the coordinator again. Without its AddPartitionsToTxn the batch expires, which does not fail the transaction.
+The client then sends no EndTxn, so that FindCoordinator is the last that a server hears.
+
+**Fix.** A quirk. Each broker remembers which coordinators have gone (`transaction/losses.go`), and probes the present one. If the id has not been used since such a loss, the look-up gets `GROUP_AUTHORIZATION_FAILED`, once on each connection.
+It is the one error that this client takes for abortable there, so its commit raises. A producer that is starting sends the same bytes, but has no transaction to abort: it logs an invalid transition, and asks again.
+
+**Not chosen.**
+- A fatal error would end every producer that starts after a loss.
+- Refusing every look-up would also cover a client that alone is cut off. But it would abort transactions whenever the coordinator moves on a healthy cluster, or the catalog is slow, and log an error at each start.
+So that case stays a known issue, and has no proof that it must.
+
+**Cost.** After a loss, a transaction is aborted even if its request was only in flight, and the error's name misleads. If that request was a commit which took effect, the commit raises, and so does the abort.
+The error can come two minutes late, when the client's sender sleeps until its batch expires. A dropped EndTxn still hangs, since nothing holds its result any more. Each of this client's look-ups costs a probe.
+
+**Test.** `TestAClientThatDropsRequestsIsToldToAbortAfterItsCoordinatorIsLost` plays its requests. With the stock client, the script's `--kill` ended its full wait with none of 546 confirmed commits missing, and one of four producers waiting for its late error.
