@@ -92,6 +92,9 @@ Not run: Kafka for held settings, users, ACLs or records; Confluent's registry, 
 [librdkafka's late look-up](three-broken-promises.md) holds. Its judge, a model that had not written the proof, read the script and ran it on Tarn and on Apache Kafka 4.4.0, with the same result.
 The second ListOffsets names no group and is the same bytes as an application's seek to the start, which needs that answer. An error is only retried.
 
+[Quick commits that go with the catalog](../docs/reference/limits/lost-quick-commits-go-with-the-catalog.md) are a choice, which the operator makes with `commit.durability=catalog`. A commit that only the catalog and its coordinator have cannot outlive both.
+The alternative is the default, at about ten commits a second for a consumer that waits for each. No second model has judged this one.
+
 ## Misfiled
 
 Two were no wrong answers, and are now among those that stop or slow the service. A compacted topic that keeps deleted keys costs only space. A query of a name that never returns fails, and says nothing false.

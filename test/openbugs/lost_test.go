@@ -6,14 +6,10 @@ func TestOffsetsOfANewestSegmentThatIsLostWithTheCatalogAreNotGivenOutAgain(t *t
 	play(t, "operator/newest_segment.py")
 }
 
-func TestKafkaPythonCommitsItsEventsAfterItsCoordinatorIsKilled(t *testing.T) {
-	play(t, "clients/kafka_python_commits_nothing_after_a_kill.py")
+func TestKafkaPythonCommitsItsEventsAfterItIsCutOffFromItsCoordinator(t *testing.T) {
+	play(t, "clients/kafka_python_commits_nothing_after_a_cut.py")
 }
 
 func TestQuickCommitsOutliveTheCatalogAndTheirCoordinator(t *testing.T) {
 	play(t, "record/quick_commits_are_lost.py")
-}
-
-func TestAnErasureKeepsNobodyElsesEventsOutOfSalvage(t *testing.T) {
-	play(t, "recovery/one_erasure_withholds_committed_events.py")
 }

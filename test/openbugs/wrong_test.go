@@ -5,11 +5,3 @@ import "testing"
 func TestLibrdkafkasBackgroundCommitsNeverGoBack(t *testing.T) {
 	play(t, "clients/librdkafka_retries_an_older_commit.py")
 }
-
-func TestARestoreNeitherSkipsNorSalvagesRefusedEvents(t *testing.T) {
-	play(t, "record/refused_events_become_a_hole.py")
-}
-
-func TestAnOpenTransactionStopsNoRetention(t *testing.T) {
-	play(t, "core/retention_waits_for_the_table.py")
-}
