@@ -25,11 +25,6 @@ const (
 	// While it holds them back it gets longer, up to longestNewcomer.
 	newcomerTime, longestNewcomer = 8 * time.Second, 30 * time.Second
 
-	// A slow seat makes its consumers fall behind by a second a second at most. A leap of lagLeap is not its doing.
-	lagLeap = 3 * time.Second
-	// Consumers that have lost another lagLoss since then are not catching up.
-	lagLoss = 5 * time.Second
-
 	recentLoadTime, usualLoadTime = 500 * time.Millisecond, 20 * time.Second
 	// A seat that has fallen sick is short of something too, but keeps less than keptLoad of its usual load.
 	keptLoad = 0.6
@@ -64,8 +59,6 @@ type history struct {
 	processorsAt          time.Time
 
 	workingSince time.Time // in its present seat; zero if it has none, or has lately had no traffic
-
-	broughtLag time.Duration // what its consumers had as they came; zero once all are on time
 
 	noise   int
 	noiseAt time.Time // when it last was that noisy
@@ -106,7 +99,6 @@ func (h *history) look(now time.Time, s stalls) *snapshot {
 		v.Limited = h.from.Limited != nil && h.from.Limited()
 		stillBehind := v.Limited && h.Report().Newcomer && now.Sub(h.workingSince) < longestNewcomer
 		v.Newcomer = now.Sub(h.workingSince) < newcomerTime || stillBehind
-		v.CatchingUp = h.followCatchUp(now, v.Newcomer)
 		v.Clients = h.readClients(now)
 		v.WaitsMs = h.waitsMs(now)
 		// When all turn slow, the shorter span shows it first. When they recover, the quickest does.
@@ -131,23 +123,6 @@ func (h *history) recentUploadMs(now time.Time, v Vitals) int {
 	return max(v.Delays[Upload].LastingMs, int(median.Milliseconds()))
 }
 
-// worstLag looks far back, since a consumer that is behind gets few replies.
-func (h *history) worstLag(now time.Time) time.Duration {
-	return h.signals[Lag].within(now, callRule.peakSpan).highest(1)
-}
-
-// followCatchUp reports whether the consumers' lag is one that they have brought with them.
-func (h *history) followCatchUp(now time.Time, newcomer bool) bool {
-	worst := h.worstLag(now)
-	switch {
-	case int(worst.Milliseconds()) <= limits[Lag].floor:
-		h.broughtLag = 0
-	case newcomer: // it has inherited that, and would hand it on
-		h.broughtLag = worst
-	}
-	return h.broughtLag > 0 && worst < h.broughtLag+lagLoss
-}
-
 func (h *history) add(signal Signal, now time.Time, delay time.Duration) {
 	h.signals[signal] = h.signals[signal].with(now, delay)
 }
@@ -168,9 +143,6 @@ func (h *history) readSignals(now time.Time, s stalls) {
 		h.noteWaits(now)
 	}
 	if oldest := h.oldest.Swap(0); oldest > 0 {
-		if time.Duration(oldest) >= h.worstLag(now)+lagLeap {
-			h.broughtLag = time.Duration(oldest)
-		}
 		h.add(Lag, now, time.Duration(oldest))
 	}
 	calls := h.catalog.lap(now)

@@ -48,7 +48,7 @@ var limits = map[Signal]limit{
 	Network:  {ratio: 3, floor: 80},
 	// The floor is above a delayed acknowledgement, which the kernel counts in a round trip.
 	Clients: {ratio: 2, floor: 100},
-	Lag:     {ratio: 1, floor: 700},
+	Lag:     {floor: 700},
 }
 
 // sickLimit is that of Findings.Sick.
@@ -157,9 +157,6 @@ func judgeSeat(seat Report, reports []Report) (Finding, outcome) {
 	if seat.Vitals.LoadKB < lightLoadKB {
 		return Finding{}, result
 	}
-	if finding, slow := judgeLag(seat, others); slow && !seat.Vitals.CatchingUp {
-		return finding, isSlow
-	}
 	if finding, slow := judgeShrunkLink(seat, others); slow {
 		return finding, isSlow
 	}
@@ -179,22 +176,6 @@ func judgeNewcomer(seat Report, others []Report) (Finding, outcome) {
 		return Finding{ID: seat.ID, Signal: Stalls, DelayMs: own, PeersMs: usual}, isSlow
 	}
 	return Finding{}, isWell
-}
-
-// judgeLag finds a seat whose consumers fall behind while its machine is noisy. Either alone proves nothing: a
-// consumer may be slow itself, and CPU that is stolen in fine slices delays no timer, though it may choke the network.
-func judgeLag(seat Report, others []Report) (_ Finding, slow bool) {
-	own := seat.Vitals.Delays[Lag].LastingMs
-	if own <= limits[Lag].floor || seat.Vitals.Noise < noisyGrades || seat.Vitals.Full || seat.Vitals.Limited || len(others) == 0 {
-		return Finding{}, false
-	}
-	var grades []int
-	for _, other := range others {
-		grades = append(grades, other.Vitals.Noise)
-	}
-	usual, _ := usualPeak(others, Lag)
-	slow = seat.Vitals.Noise > lowerThird(grades) && own > limits[Lag].beside(usual)
-	return Finding{ID: seat.ID, Signal: Lag, DelayMs: own, PeersMs: usual}, slow
 }
 
 // judgeShrunkLink finds a seat whose link still carries its producers' events, but not its consumers' too.

@@ -214,59 +214,26 @@ func TestASeatThatStaysSlowAfterAnOutageIsFound(t *testing.T) {
 	})
 }
 
-func TestASeatIsFoundIfItsConsumersLagWhileItsCPUIsStolenAndNotForEitherAlone(t *testing.T) {
+// A consumer whose own machine is starved is late on all its seats, and some of those are always noisy.
+func TestLateConsumersConvictNoSeatWhoseOwnWorkIsOnTime(t *testing.T) {
 	t.Parallel()
 	withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
 		f.afflict(condition{stolen: 0.05}, 0, 8)
 		f.afflict(condition{stolen: 0.45}, 0, 1)
 		f.afflict(condition{stolen: 0.45, lag: 2 * time.Second}, 1, 2)
 		f.afflict(condition{stolen: 0.05, lag: 5 * time.Second}, 2, 3)
-		time.Sleep(inTime)
-		f.wantFound(t, 1, 2, Lag)
-		time.Sleep(20 * time.Second)
-		f.wantFound(t, 1, 2, Lag)
+		time.Sleep(inTime + 20*time.Second)
+		f.wantNobody(t)
 	})
 }
 
-func TestConsumersThatAreCatchingUpConvictNoNoisySeat(t *testing.T) {
-	for name, c := range map[string]struct {
-		successor bool
-		lag       time.Duration
-	}{
-		"from a lost zone":     {false, 13 * time.Second},
-		"from its predecessor": {true, 3 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
-				for _, seated := range []bool{!c.successor, true} {
-					f.brokers[1].meter.SetSeated(seated)
-					time.Sleep(500 * ms)
-				}
-				for lag := c.lag; lag > 0; lag -= 200 * ms {
-					f.afflict(condition{stolen: 0.45, lag: lag}, 1, 2)
-					time.Sleep(time.Second)
-				}
-				f.afflict(condition{stolen: 0.45}, 1, 2)
-				time.Sleep(10 * time.Second)
-				f.wantNobody(t)
-				// Once they have caught up, it is the seat that lets them fall behind.
-				f.afflict(condition{stolen: 0.45, lag: 2 * time.Second}, 1, 2)
-				time.Sleep(inTime)
-				f.wantFound(t, 1, 2, Lag)
-			})
-		})
-	}
-}
-
-func TestANoisySeatIsFoundIfConsumersThatCameLateFallFurtherBehind(t *testing.T) {
+func TestANoisySeatIsFoundIfItsUploadsSlowDownAsItsConsumersFallBehind(t *testing.T) {
 	t.Parallel()
 	withFleet(t, 6, 2, func(t *testing.T, f *fleet) {
-		for lag := 13 * time.Second; lag < 20*time.Second; lag += 500 * ms {
-			f.afflict(condition{stolen: 0.45, lag: lag}, 1, 2)
-			time.Sleep(time.Second)
-		}
-		f.wantFound(t, 1, 2, Lag)
+		time.Sleep(newcomerTime)
+		f.afflict(condition{stolen: 0.45, toStore: 100 * ms, lag: 2 * time.Second}, 1, 2)
+		time.Sleep(inTime)
+		f.wantFound(t, 1, 2, Upload)
 	})
 }
 

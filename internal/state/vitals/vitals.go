@@ -44,8 +44,6 @@ type Vitals struct {
 	Limited bool `json:"limited,omitempty"`
 	// Newcomer says that it has only just begun to work in its seat, and may be taking all that its clients had held back.
 	Newcomer bool `json:"newcomer,omitempty"`
-	// CatchingUp says that it has consumers who were already behind when they came, or after an outage.
-	CatchingUp bool `json:"catching_up,omitempty"`
 	// Noise grades its late timers and stolen CPU. 0 is quiet, and each grade is twice the one before.
 	Noise int `json:"noise,omitempty"`
 
@@ -78,6 +76,7 @@ const (
 	// Clients is a round trip of Vitals.Clients.
 	Clients Signal = "clients"
 	// Lag is the age of the oldest events that it hands to consumers who are not replaying.
+	// By itself it convicts no seat: a consumer may be slow on its own account, and a successor would inherit it.
 	Lag Signal = "consumers"
 	// Silent is the age of a working seat's last report.
 	Silent Signal = "silent"
