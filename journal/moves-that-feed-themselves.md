@@ -1,6 +1,6 @@
 # Moves that feed themselves, and seats that stayed too long
 
-**Status:** stands.
+**Status:** partly. Late consumers [no longer move a seat](moves-that-can-help.md).
 
 **The problem.** [At the peak](cells-at-the-peak.md), 13 cells became 20 in backlogs that more seats could not cure. On one overloaded machine, seats were replaced every few seconds.
 A later run on 141 machines, with a median of 5% stolen, had a p99 of 3.9 s beside a p50 of 390 ms. Its logs showed two more cases:

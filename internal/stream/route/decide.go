@@ -89,8 +89,7 @@ func decide(o observation) (_ seating, moves []string) {
 	d.Sized = moved.Sized
 	d.Surplus = moved.Surplus
 	// On one machine the order tells nothing.
-	severalMachines := slices.ContainsFunc(d.brokers, func(b Broker) bool { return b.machine() != d.brokers[0].machine() })
-	if !d.Ranked.within(rankRest, o.now) && !d.Backlog.lasts() && (severalMachines || len(d.Noisy) > 0) {
+	if !d.Ranked.within(rankRest, o.now) && !d.Backlog.lasts() && (onSeveralMachines(d.brokers) || len(d.Noisy) > 0) {
 		d.rank(o)
 	}
 	return d.seating, moves

@@ -113,6 +113,9 @@ func (d *draft) relieve(o observation) []string {
 		return nil
 	}
 	if !d.Backlog.lasts() {
+		if moves := d.growAll(o); len(moves) > 0 {
+			return moves
+		}
 		if moves := d.splitOverloaded(o); len(moves) > 0 {
 			return moves
 		}
@@ -145,12 +148,11 @@ func (d *draft) splitOverloaded(o observation) (moves []string) {
 			return moves
 		}
 		worst, pieces := -1, 0
-		room := d.roomForCells()
 		for i, events := range loads {
-			if d.Cells[i].Split.within(splitRest, o.now) || worst >= 0 && events <= loads[worst] {
+			if !d.overloads(events) || d.Cells[i].Split.within(splitRest, o.now) || worst >= 0 && events <= loads[worst] {
 				continue
 			}
-			if n := d.piecesFor(i, events, w, room); n > 1 {
+			if n := d.piecesFor(i, events, w, d.roomToRelieve(i, w, o)); n > 1 {
 				worst = i
 				pieces = n
 			}
@@ -164,11 +166,8 @@ func (d *draft) splitOverloaded(o observation) (moves []string) {
 	}
 }
 
-// piecesFor returns into how many cells one with a lasting load should be split, or 1.
+// piecesFor returns into how many cells an overloaded one should be split, or 1.
 func (d *draft) piecesFor(cell int, events float64, w weights, room int) int {
-	if !d.overloads(events) {
-		return 1
-	}
 	lanes := d.lanesOf(cell)
 	pieces := min(int(math.Ceil(events/d.seatEvents())), 1+room, lanes.length())
 	// A lane has one seat in a zone, however hot it is, so more pieces may gain nothing.

@@ -110,6 +110,21 @@ func (d *draft) quietSpares(zone string) (quiet int) {
 	return quiet
 }
 
+// freeMachines counts a zone's quiet machines that have no seat.
+func (d *draft) freeMachines(zone string) int {
+	machines, free := d.machines(), map[string]bool{}
+	for _, b := range d.byZone[zone] {
+		if s := machines[b.machine()]; s.seats == 0 && s.noisy == 0 {
+			free[b.machine()] = true
+		}
+	}
+	return len(free)
+}
+
+func onSeveralMachines(brokers []Broker) bool {
+	return slices.ContainsFunc(brokers, func(b Broker) bool { return b.machine() != brokers[0].machine() })
+}
+
 // machines returns the part of a standing that each machine's spares share.
 func (d *draft) machines() map[string]standing {
 	ranks := make(map[int32]int, len(d.Quiet))
