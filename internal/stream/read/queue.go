@@ -43,7 +43,8 @@ type queuedBlock struct {
 	paced       bool
 	planned     bool // it was not found in a window
 	demand      demand
-	lookedAhead bool // see lookAheadForLane
+	lookedAhead bool    // see lookAheadForLane
+	atEdge      *recent // set if the tail cache has the block, but not for long. See edge.go.
 }
 
 func (q *blockQueue) reset() {
@@ -94,7 +95,10 @@ func (f *fetch) loadOldest(c *cache) (fits bool) {
 	load := func(b queuedBlock) {
 		p := piece{entry: b.entry, paced: b.paced}
 		// After a refusal, smaller blocks would still get in, each with a GET of its own.
-		if refused && b.demand.rank == ahead || c.has(p.key()) {
+		if refused && b.demand.rank == ahead {
+			return
+		}
+		if b.atEdge != nil && c.adopt(b.atEdge, f.now) || c.has(p.key()) {
 			return
 		}
 		if c.ask(&p, b.demand, f.now).unit == nil {
