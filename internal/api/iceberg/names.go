@@ -4,14 +4,17 @@ package iceberg
 // Those files lack values in a column that has since lost its name.
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"math/big"
 	"net/http"
 	"slices"
 	"strings"
 
+	"github.com/tarnhq/tarn/internal/base/loading"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 )
 
@@ -29,6 +32,28 @@ func fieldNamesOf(metadataJSON []byte) (fieldNames, error) {
 	schema, err := m.CurrentSchema()
 	schema.Withheld = m.Properties.WithheldNames()
 	return schema.Named(), err
+}
+
+// knownNames spares most loads the decoding of their metadata, since engines ask again far more often than a table changes.
+type knownNames struct {
+	seed  maphash.Seed
+	cache *loading.Cache[uint64, fieldNames] // by a hash of the metadata
+}
+
+func newKnownNames() knownNames {
+	const budgetBytes, nameBytes = 4 << 20, 64
+	size := func(n fieldNames) (bytes int) {
+		for _, name := range n {
+			bytes += nameBytes + len(name)
+		}
+		return bytes + nameBytes
+	}
+	return knownNames{maphash.MakeSeed(), loading.NewCache[uint64](budgetBytes, size)}
+}
+
+// of is fieldNamesOf. The result is shared, and must not be changed.
+func (k knownNames) of(ctx context.Context, metadataJSON []byte) (fieldNames, error) {
+	return k.cache.Get(ctx, maphash.Bytes(k.seed, metadataJSON), func() (fieldNames, error) { return fieldNamesOf(metadataJSON) })
 }
 
 // token fits a cookie, however wide the table: it has a bit for each id, and a hash of the names.
@@ -58,12 +83,10 @@ func (n fieldNames) keptFor(r *http.Request) bool {
 }
 
 // noteNames leaves a cookie that no longer holds as it is: the client may go on using a table that it loaded earlier.
-func (l *loaded) noteNames(r *http.Request, metadataJSON []byte) error {
-	names, err := fieldNamesOf(metadataJSON)
-	if err == nil && names.keptFor(r) {
+func (l *loaded) noteNames(r *http.Request, names fieldNames) {
+	if names.keptFor(r) {
 		l.setCookie(r, namesCookie, names.token())
 	}
-	return err
 }
 
 // checkNames fails unless the client can read the current files of a table.
