@@ -72,6 +72,8 @@ The README repeats this list, worst first. Those with no link are told below.
 | With an outside etcd 85% full, `tarn consume -g` failed or timed out | Three of three |
 | A paused broker beside a slow catalog stopped a healthy zone for 33 s | Once in four |
 | kafka-python's members exited under kills and cuts, once with `KafkaConnectionError`. Kafka was not compared | Three times |
+| In the random history of schemas with seed 63, an Avro row shows `7`, a later version's default, and the judge expects nothing. Which is right was not settled | Both runs of it alone, one of them on `77ba9b62` |
+| That history's backfill did not end in 120 s | Once, among 48 histories on two crowded cores. Not in a run of it alone |
 | ClickHouse failed on a nested member named `null` | Once each |
 
 The first two rows fit two bugs of groups that have since been fixed: a static member that restarts between two cooperative rounds, and a topic that is deleted as it is assigned. That they were the causes is not shown.
