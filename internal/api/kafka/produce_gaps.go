@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -52,6 +53,8 @@ var (
 type sequenceGaps struct {
 	mu   sync.Mutex // the reading goroutine marks, and the writing one reviews
 	open map[partitionRef]gap
+	// marked has the partitions of open. A gap that a move has left stays for good, and must not cost every batch a look-up.
+	marked partitionFilter
 	// nameBytes is the length of all names in open, which a client may make up.
 	nameBytes int
 	full      time.Time // when open last overflowed, and was emptied
@@ -81,7 +84,7 @@ func (s *sequenceGaps) markResumers(p *produceCall) {
 	for ref, batches := range p.byTopic() {
 		for i := range batches {
 			b := &batches[i]
-			b.Resumes = len(s.open) > 0 && s.resumes(partitionRef{ref, b.Partition}, b)
+			b.Resumes = s.marked.mayHave(b.Partition) && s.resumes(partitionRef{ref, b.Partition}, b)
 		}
 	}
 }
@@ -121,11 +124,11 @@ func (s *sequenceGaps) precede(ref topicRef, b *ingest.Batch) bool {
 
 // review takes note of a batch's outcome, and may change its error.
 func (s *sequenceGaps) review(ref topicRef, b *ingest.Batch, quirks *quirk.Profile) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if b.Err == nil && len(s.open) == 0 {
+	if b.Err == nil && !s.marked.mayHave(b.Partition) {
 		return
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	key := partitionRef{ref, b.Partition}
 	last := s.open[key]
 	recent := time.Since(last.at) < gapLife
@@ -135,6 +138,9 @@ func (s *sequenceGaps) review(ref topicRef, b *ingest.Batch, quirks *quirk.Profi
 			s.nameBytes -= len(ref.name)
 		}
 		delete(s.open, key)
+		if len(s.open) == 0 {
+			s.marked.clear()
+		}
 	case errors.Is(b.Err, lane.ErrOutOfOrder), errors.Is(b.Err, lane.ErrUnknownProducer):
 		if recent && last.before(b.Sequence) || time.Since(s.full) < gapLife {
 			b.Err = errFollowed
@@ -203,7 +209,32 @@ func (s *sequenceGaps) put(key partitionRef, value gap) {
 	if _, known := s.open[key]; !known {
 		s.nameBytes += len(key.ref.name)
 	}
+	s.marked.add(key.partition)
 	s.open[key] = value
+}
+
+// A partitionFilter is a set of partitions' numbers that may seem to have more than it was given. It can be read without a lock.
+type partitionFilter [8]atomic.Uint64
+
+func (f *partitionFilter) bit(partition int32) (word *atomic.Uint64, mask uint64) {
+	n := uint(partition)
+	return &f[n/64%uint(len(f))], 1 << (n % 64)
+}
+
+func (f *partitionFilter) add(partition int32) {
+	word, mask := f.bit(partition)
+	word.Or(mask)
+}
+
+func (f *partitionFilter) mayHave(partition int32) bool {
+	word, mask := f.bit(partition)
+	return word.Load()&mask != 0
+}
+
+func (f *partitionFilter) clear() {
+	for i := range f {
+		f[i].Store(0)
+	}
 }
 
 // before reports whether s comes before a sequence. Sequences wrap at 2³¹.

@@ -21,6 +21,7 @@ import (
 // A timestampRule is what one topic asks of the batches that arrive at one time.
 type timestampRule struct {
 	stamps           bool
+	otherType        bool // see record.Record.OtherTimestampType
 	earliest, latest int64
 }
 
@@ -48,8 +49,9 @@ func (p *produceCall) applyTimestampRules(nowMs int64) {
 		if b.Topic != last {
 			last = b.Topic
 			rule = timestampRuleOf(last.Config, nowMs)
+			rule.otherType = last.HasOtherTimestampType()
 		}
-		b.OtherTimestampType = b.Topic.HasOtherTimestampType()
+		b.OtherTimestampType = rule.otherType
 		if rule.stamps {
 			b.Restamping = ingest.StampedByBroker
 			b.Err = b.Stamp(nowMs)
