@@ -2,22 +2,21 @@ package main
 
 import (
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // timerSlack lets the kernel end a thread's sleeps late. The Go runtime's monitor otherwise wakes
-// every 20 µs whenever a node stirs. See journal/a-seats-cpu.md.
+// every 20 µs whenever a node stirs. See journal/a-seats-cpu.md and journal/write-path-cpu.md.
 const timerSlack = time.Millisecond
 
 // The monitor's thread exists before any of this program runs, and only a privileged process may change
 // another thread's slack. But it is inherited, so a node sets its own and starts itself again. That is done
 // in init, which runs on the first thread: no other has the signal that the parent's death is to send.
-//
-// The catalog is left alone, since the monitor also frees the processors of threads that wait for a disk.
 func init() {
-	if len(os.Args) < 2 || os.Args[1] != "broker" && os.Args[1] != "compactor" || hasTimerSlack() {
+	if len(os.Args) < 2 || !slices.Contains([]string{"broker", "compactor", "catalog"}, os.Args[1]) || hasTimerSlack() {
 		return
 	}
 	self, err := os.Executable()

@@ -18,9 +18,9 @@ func init() {
 	}
 }
 
-func TestOnlyBrokersAndCompactorsGetTimerSlack(t *testing.T) {
+func TestOnlyNodesGetTimerSlack(t *testing.T) {
 	inherited := hasTimerSlack()
-	for role, want := range map[string]bool{"broker": true, "compactor": true, "catalog": inherited, "produce": inherited} {
+	for role, want := range map[string]bool{"broker": true, "compactor": true, "catalog": true, "produce": inherited} {
 		node := exec.CommandContext(t.Context(), os.Args[0], role)
 		node.Env = append(os.Environ(), showSlackVariable+"=1")
 		if got, err := node.Output(); err != nil || string(got) != strconv.FormatBool(want) {
