@@ -88,8 +88,11 @@ func (e *Entry) newcomers() int64 {
 		r.Varint()
 		halves += 1 + readProducer(r).width()
 	}
-	for _, b := range readItems(nil, r, e) {
-		if b.Sequence == 0 {
+	d := drafts.Get().(*draft) // for its buffer
+	defer d.release()
+	d.accepted = readItems(d.accepted[:0], r, e)
+	for i := range d.accepted {
+		if d.accepted[i].Sequence == 0 {
 			halves++
 		}
 	}

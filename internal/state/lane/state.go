@@ -252,7 +252,7 @@ func warm(owners []*Producer, batches []Batch) (sum int64) {
 	}
 	for i, p := range owners {
 		if pair := p.find(batches[i].Slot); pair != nil {
-			sum += int64(pair.offsets[0]) + int64(pair.next)
+			sum += int64(pair.offsets[0]) + int64(pair.counts[0]) + int64(pair.fingerprints[remembered-1])
 		}
 	}
 	return sum
