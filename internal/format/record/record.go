@@ -75,6 +75,11 @@ func varintAt(b []byte, at int) (int64, int) {
 	if c := b[at]; c < 0x80 {
 		return int64(c>>1) ^ -int64(c&1), at + 1
 	}
+	// Most lengths of records and values take two bytes.
+	if at+1 < len(b) && b[at+1] < 0x80 {
+		u := int64(b[at]&0x7f) | int64(b[at+1])<<7
+		return u>>1 ^ -(u & 1), at + 2
+	}
 	v, n := binary.Varint(b[at:])
 	if n <= 0 {
 		return 0, -1
