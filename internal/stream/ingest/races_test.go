@@ -44,7 +44,7 @@ func (b *broker) onFirstAppend(instead func(send) (catalog.Result, error)) {
 	})
 }
 
-func expect(t *testing.T, got ingest.Batch, offset record.Offset, err error) {
+func expect(t testing.TB, got ingest.Batch, offset record.Offset, err error) {
 	t.Helper()
 	if got.Offset != offset || !errors.Is(got.Err, err) {
 		t.Fatalf("got offset %d and %v, want %d and %v", got.Offset, got.Err, offset, err)

@@ -57,7 +57,7 @@ func TestABatchIsNotCommittedIfItsRightEndedDuringItsUpload(t *testing.T) {
 }
 
 // follow returns a copy of the users and ACLs that is kept up to date.
-func follow(t *testing.T, cfg access.Config) *access.Registry {
+func follow(t testing.TB, cfg access.Config) *access.Registry {
 	users := must(access.Open(t.Context(), cfg))
 	var running sync.WaitGroup
 	running.Go(func() { users.Run(t.Context()) })

@@ -30,14 +30,14 @@ func must[T any](v T, err error) T {
 
 // A rig is the stream's half of a cluster, inside a synctest bubble.
 type rig struct {
-	t       *testing.T
+	t       testing.TB
 	catalog *catalog.Memory
 	store   *objstore.Memory
 	network ingesttest.Network
 	brokers atomic.Int32
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	return &rig{t: t, catalog: catalog.NewMemory(), store: objstore.NewMemory()}
 }
 
