@@ -111,3 +111,22 @@ func BenchmarkLayoutOf20000PartitionsWithoutTheCache(b *testing.B) {
 		layoutKey{topic: f.topic, routes: f.cfg.Router.Current(), offline: true, epochs: true, flexible: true}.encode()
 	}
 }
+
+// A connection keeps a gap for each partition that has moved away. One op is a request of 16 batches for others.
+func BenchmarkSuccessesBesideOldGaps(b *testing.B) {
+	var gaps sequenceGaps
+	ref := topicRef{name: "orders"}
+	for partition := range int32(4) {
+		gaps.record(partitionRef{ref, 100 + partition}, 0)
+	}
+	p := &produceCall{topics: []produceTopic{{ref, 16}}}
+	for partition := range int32(16) {
+		p.Batches = append(p.Batches, ingest.Batch{Partition: partition})
+	}
+	for b.Loop() {
+		gaps.markResumers(p)
+		for i := range p.Batches {
+			gaps.review(ref, &p.Batches[i], nil)
+		}
+	}
+}
