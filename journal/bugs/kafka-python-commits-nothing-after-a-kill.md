@@ -10,12 +10,15 @@ The client then sends no EndTxn, so that FindCoordinator is the last that a serv
 **Fix.** A quirk. Each broker remembers which coordinators have gone (`transaction/losses.go`), and probes the present one. If the id has not been used since such a loss, the look-up gets `GROUP_AUTHORIZATION_FAILED`, once on each connection.
 It is the one error that this client takes for abortable there, so its commit raises. A producer that is starting sends the same bytes, but has no transaction to abort: it logs an invalid transition, and asks again.
 
+**What failed.** With that error alone no commit was false, but in five runs of six some producers hung. The sender fails the batch, sleeps until its next socket event, and only then fails the commit.
+So the refusal also throttles for 300 ms, whose end wakes it. To hang up would wake it too, but each new connection would be refused anew.
+
 **Not chosen.**
 - A fatal error would end every producer that starts after a loss.
 - Refusing every look-up would also cover a client that alone is cut off. But it would abort transactions whenever the coordinator moves on a healthy cluster, or the catalog is slow, and log an error at each start.
 So that case stays a known issue, and has no proof that it must.
 
-**Cost.** After a loss, a transaction is aborted even if its request was only in flight, and the error's name misleads. If that request was a commit which took effect, the commit raises, and so does the abort.
-The error can come two minutes late, when the client's sender sleeps until its batch expires. A dropped EndTxn still hangs, since nothing holds its result any more. Each of this client's look-ups costs a probe.
+**Cost.** After a loss, a transaction is aborted even if its request was only in flight, up to once for each of the producer's connections, and the error's name misleads. If that request was a commit which took effect, the commit raises, and so does the abort.
+A dropped EndTxn still hangs, since nothing holds its result any more. Each of this client's look-ups costs a probe.
 
-**Test.** `TestAClientThatDropsRequestsIsToldToAbortAfterItsCoordinatorIsLost` plays its requests. With the stock client, the script's `--kill` ended its full wait with none of 546 confirmed commits missing, and one of four producers waiting for its late error.
+**Test.** `TestAClientThatDropsRequestsIsToldToAbortAfterItsCoordinatorIsLost` plays its requests. With the stock client, the script's `--kill` passed in five runs of five since: all producers went on, and no confirmed commit was missing.

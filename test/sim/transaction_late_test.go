@@ -67,7 +67,11 @@ func TestAClientThatDropsRequestsIsToldToAbortAfterItsCoordinatorIsLost(t *testi
 			return conn
 		}
 		lookUp := func(conn rawConn, name string) int16 {
-			return askRaw[*kmsg.FindCoordinatorResponse](conn, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: name, CoordinatorType: 1}).ErrorCode
+			got := askRaw[*kmsg.FindCoordinatorResponse](conn, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: name, CoordinatorType: 1})
+			if (got.ErrorCode != 0) != (got.ThrottleMillis > 0) {
+				t.Errorf("error %d comes with a throttle of %d ms; only a refusal must wake the client", got.ErrorCode, got.ThrottleMillis)
+			}
+			return got.ErrorCode
 		}
 		w.newTransactor(t, "idle", time.Minute)
 		time.Sleep(time.Minute)

@@ -21,3 +21,13 @@ func (c *Client) AbortAtLookUp(lost time.Time) *kerr.Error {
 	}
 	return kerr.GroupAuthorizationFailed
 }
+
+// ThrottleAtLookUp returns the milliseconds of throttling for the answer to a look-up of a transaction's coordinator.
+// After AbortAtLookUp's error the client's sender goes to sleep before it has failed the commit. The throttle's end wakes it.
+func ThrottleAtLookUp(code int16) int32 {
+	const wakeAfter = 300
+	if code == kerr.GroupAuthorizationFailed.Code {
+		return wakeAfter
+	}
+	return 0
+}
