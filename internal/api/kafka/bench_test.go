@@ -130,3 +130,28 @@ func BenchmarkSuccessesBesideOldGaps(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkFetchInASession names every other partition again, by its topic's name, as a busy consumer does.
+func BenchmarkFetchInASession(b *testing.B) {
+	const partitions = 1000
+	f, _ := wideFixture(b, partitions)
+	call := fetchCall{sessionEpoch: newSession}
+	var moved []fetchPart
+	for p := range int32(partitions) {
+		part := fetchPart{partitionRef: partitionRef{topicRef{name: f.topic.Name}, p}}
+		call.named = append(call.named, part)
+		call.wants = append(call.wants, read.PartitionFetch{Topic: f.topic, Partition: p})
+		if p%2 == 0 {
+			moved = append(moved, part)
+		}
+	}
+	var session fetchSession
+	var marks bookmarks
+	session.apply(&call)
+	marks.note(&call)
+	for b.Loop() {
+		session.update(moved)
+		marks.confirmNames(&call, &topicFinder{})
+		marks.note(&call)
+	}
+}

@@ -15,20 +15,43 @@ import (
 // topic without this broker having heard. A consumer that carries on from its
 // bookmark is reading the topic that it has been reading. For any other, the
 // topics are read afresh.
-type bookmarks map[topic.Cell]record.Offset
+type bookmarks struct {
+	lanes map[lane.ID]*laneBookmarks
+
+	// A fetch names a lane's partitions together, so most need no look into the map.
+	lastID lane.ID
+	last   *laneBookmarks
+}
+
+type laneBookmarks struct {
+	known   lane.SlotSet
+	offsets [lane.Slots]record.Offset
+}
+
+func (b *bookmarks) cost() int { return len(b.lanes) * (mapEntryCost + 8*lane.Slots) }
+
+// of returns nil if no reply has had the lane.
+func (b *bookmarks) of(id lane.ID) *laneBookmarks {
+	if b.last == nil || b.lastID != id {
+		b.lastID = id
+		b.last = b.lanes[id]
+	}
+	return b.last
+}
 
 func cellOf(w *read.PartitionFetch) topic.Cell {
 	id, slot := w.Topic.Place(w.Partition)
 	return topic.Cell(id)*lane.Slots + topic.Cell(slot)
 }
 
-func (b bookmarks) continues(w *read.PartitionFetch) bool {
-	offset, known := b[cellOf(w)]
-	return known && offset == w.Offset
+func (b *bookmarks) continues(w *read.PartitionFetch) bool {
+	id, slot := w.Topic.Place(w.Partition)
+	marks := b.of(id)
+	return marks != nil && marks.known.Has(slot) && marks.offsets[slot] == w.Offset
 }
 
 // confirmNames places f's wants again if any of them needs fresh topics.
-func (b bookmarks) confirmNames(f *fetchCall, finder *topicFinder) {
+func (b *bookmarks) confirmNames(f *fetchCall, finder *topicFinder) {
 	needsFresh := func(i int) bool { return !f.parts[i].ref.byID && f.wants[i].Err == nil && !b.continues(&f.wants[i]) }
 	for i := 0; i < len(f.wants) && !finder.synced; i++ {
 		if needsFresh(i) {
@@ -48,13 +71,22 @@ func (b bookmarks) confirmNames(f *fetchCall, finder *topicFinder) {
 }
 
 func (b *bookmarks) note(f *fetchCall) {
-	if *b == nil || len(*b) > maxFetchPartitions {
-		*b = bookmarks{}
+	if b.lanes == nil || len(b.lanes) > maxFetchPartitions {
+		*b = bookmarks{lanes: map[lane.ID]*laneBookmarks{}}
 	}
 	for i := range f.wants {
-		if w := &f.wants[i]; !f.parts[i].ref.byID && w.Err == nil {
-			(*b)[cellOf(w)] = w.Next()
+		w := &f.wants[i]
+		if f.parts[i].ref.byID || w.Err != nil {
+			continue
 		}
+		id, slot := w.Topic.Place(w.Partition)
+		marks := b.of(id)
+		if marks == nil {
+			marks = new(laneBookmarks)
+			b.lanes[id] = marks
+		}
+		marks.known |= 1 << slot
+		marks.offsets[slot] = w.Next()
 	}
 }
 

@@ -103,8 +103,10 @@ func (s *fetchSession) endIfHoarding(f *fetchCall) (ended bool) {
 }
 
 func (s *fetchSession) update(named []fetchPart) {
+	next := 0
 	for _, part := range named {
-		if i, ok := s.index[part.partitionRef]; ok {
+		if i, ok := s.find(part.partitionRef, next); ok {
+			next = i + 1
 			s.parts[i].offset = part.offset
 			s.parts[i].maxBytes = part.maxBytes
 		} else {
@@ -112,6 +114,18 @@ func (s *fetchSession) update(named []fetchPart) {
 			s.parts = append(s.parts, part)
 		}
 	}
+}
+
+// find returns a partition's place in parts. Most clients keep their order, so it is usually at from or soon after.
+func (s *fetchSession) find(ref partitionRef, from int) (place int, found bool) {
+	const near = 8
+	for i := from; i < min(from+near, len(s.parts)); i++ {
+		if s.parts[i].partition == ref.partition && s.parts[i].ref == ref.ref {
+			return i, true
+		}
+	}
+	place, found = s.index[ref]
+	return place, found
 }
 
 func (s *fetchSession) forget(forgotten []fetchPart) {
