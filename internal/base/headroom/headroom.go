@@ -11,8 +11,10 @@ import (
 	"math"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 const (
@@ -71,6 +73,21 @@ func Expect(bytes int64) Promise {
 func Bytes(n int64) []byte {
 	defer Expect(n).Done()
 	return make([]byte, n)
+}
+
+// Uncleared is Bytes for a caller that writes every byte before any is read, or else drops the buffer.
+func Uncleared(n int64) []byte {
+	defer Expect(n).Done()
+	return Untouched(n)
+}
+
+// Untouched returns memory that may hold anything, and announces nothing. make would clear it, and so touch
+// it all, if it began in pages that had been used.
+func Untouched(n int64) []byte {
+	var object strings.Builder
+	object.Grow(int(n))
+	object.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(object.String()), n)
 }
 
 // Done says that the bytes are in the heap.

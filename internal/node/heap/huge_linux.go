@@ -5,9 +5,9 @@ package heap
 import (
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"syscall"
-	"unsafe"
+
+	"github.com/tarnhq/tarn/internal/base/headroom"
 )
 
 // UseHugePages asks the kernel to back the heap's next bytes with 2 MiB pages.
@@ -24,7 +24,7 @@ func UseHugePages(bytes int64) {
 	if err != nil || syscall.Munmap(probe) != nil {
 		return
 	}
-	_ = syscall.Madvise(untouched(bytes), syscall.MADV_HUGEPAGE) // a kernel without them is only slower
+	_ = syscall.Madvise(headroom.Untouched(bytes), syscall.MADV_HUGEPAGE) // a kernel without them is only slower
 	debug.FreeOSMemory()
 }
 
@@ -33,14 +33,6 @@ func UseHugePages(bytes int64) {
 // second, and a higher growth rate would be too much for one that keeps a lot.
 // The collector counts an untouched object, which takes no memory.
 func AllowGarbage(bytes int64) (stop func()) {
-	ballast := untouched(bytes)
+	ballast := headroom.Untouched(bytes)
 	return func() { runtime.KeepAlive(ballast) }
-}
-
-// make would clear the object, and so touch it all, if it began in pages that had been used.
-func untouched(bytes int64) []byte {
-	var object strings.Builder
-	object.Grow(int(bytes))
-	object.WriteByte(0)
-	return unsafe.Slice(unsafe.StringData(object.String()), bytes)
 }
