@@ -139,7 +139,7 @@ func TestDecodersAreBoundedByMemoryHoweverManyCoresThereAre(t *testing.T) {
 	s := newPagedStore(t, 1)
 	synctest.Test(t, func(t *testing.T) {
 		const fitting = 2
-		p := &piece{file: s.file}
+		p := &piece{file: newFile(s.file.object, s.file.footer)}
 		r := New(Config{Store: s, ReplayBytes: 2 * fitting * decodingCopies * p.unitBytes()})
 		defer r.cancel()
 		var decoding atomic.Int32

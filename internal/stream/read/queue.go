@@ -31,15 +31,30 @@ type blockQueue struct {
 	places map[blockID]int // in blocks
 }
 
+// A blockID has neither pointers nor padding, so it is hashed in one step.
 type blockID struct {
-	cache    *cache
-	lane     lane.ID
-	position lane.Position
+	laneAndCache uint64
+	position     lane.Position
+}
+
+func (w *walk) blockID(p *piece, c *cache) blockID {
+	id := blockID{uint64(w.place.lane) << 1, p.entry.Position}
+	if c == w.r.tail {
+		id.laneAndCache++
+	}
+	return id
+}
+
+func (q *blockQueue) has(id blockID) bool {
+	_, listed := q.places[id]
+	return listed
 }
 
 type queuedBlock struct {
 	entry       *lane.Entry
+	timeMs      int64 // the entry's
 	cache       *cache
+	cached      bool // it is known to be there, or on its way
 	paced       bool
 	planned     bool // it was not found in a window
 	demand      demand
@@ -55,7 +70,7 @@ func (q *blockQueue) reset() {
 // enqueue lists p's block, and reports whether this walk is the first to come to it.
 // The result is valid until the next call.
 func (w *walk) enqueue(p *piece, c *cache) (_ *queuedBlock, first bool) {
-	q, id := &w.queue, blockID{c, w.place.lane, p.entry.Position}
+	q, id := &w.queue, w.blockID(p, c)
 	place, listed := q.places[id]
 	if !listed {
 		if q.places == nil {
@@ -63,10 +78,11 @@ func (w *walk) enqueue(p *piece, c *cache) (_ *queuedBlock, first bool) {
 		}
 		place = len(q.blocks)
 		q.places[id] = place
-		q.blocks = append(q.blocks, queuedBlock{entry: p.entry, cache: c, paced: p.paced, demand: demand{anyone, ahead}})
+		q.blocks = append(q.blocks, queuedBlock{entry: p.entry, timeMs: p.entry.TimeMs, cache: c, paced: p.paced, demand: demand{anyone, ahead}})
 	}
 	if w.next == w.from {
 		q.blocks[place].demand = demand{w.pinner(), needed}
+		q.blocks[place].cached = false // it may have been evicted since an earlier walk saw it
 	}
 	return &q.blocks[place], !listed
 }
@@ -76,7 +92,7 @@ func (f *fetch) loadQueued() {
 	if len(f.queue.blocks) == 0 {
 		return
 	}
-	slices.SortFunc(f.queue.blocks, func(a, b queuedBlock) int { return cmp.Compare(a.entry.TimeMs, b.entry.TimeMs) })
+	slices.SortFunc(f.queue.blocks, func(a, b queuedBlock) int { return cmp.Compare(a.timeMs, b.timeMs) })
 
 	// The caches are apart, so a partition that is nearly on time never waits for one that is far behind.
 	tailFits := f.loadOldest(f.r.tail)
@@ -95,7 +111,7 @@ func (f *fetch) loadOldest(c *cache) (fits bool) {
 	load := func(b queuedBlock) {
 		p := piece{entry: b.entry, paced: b.paced}
 		// After a refusal, smaller blocks would still get in, each with a GET of its own.
-		if refused && b.demand.rank == ahead {
+		if b.cached || refused && b.demand.rank == ahead {
 			return
 		}
 		if b.atEdge != nil && c.adopt(b.atEdge, f.now) || c.has(p.key()) {
@@ -116,8 +132,8 @@ func (f *fetch) loadOldest(c *cache) (fits bool) {
 		if b.cache != c {
 			continue
 		}
-		if isFirst := len(stalled) == 0; isFirst || b.entry.TimeMs-shareBeganMs > maxLead.Milliseconds() {
-			shareBeganMs = b.entry.TimeMs
+		if isFirst := len(stalled) == 0; isFirst || b.timeMs-shareBeganMs > maxLead.Milliseconds() {
+			shareBeganMs = b.timeMs
 			room = c.aheadShare()
 		}
 		if room <= 0 && !f.longAway {

@@ -142,7 +142,10 @@ func (s *shelf) note(f *fetch) {
 	}
 	// Blocks that are older than the window are known only from plans.
 	for _, b := range queued {
-		if l := s.lanes[b.entry.Lane]; b.planned && l != nil {
+		if !b.planned || b.cached {
+			continue
+		}
+		if l := s.lanes[b.entry.Lane]; l != nil {
 			s.expect(l, b.entry)
 		}
 	}
