@@ -91,6 +91,8 @@ func TestAFailedGetForTheShelfFailsNoOtherConsumer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const segments = 160
 		b := newBacklog(t, 12<<20)
+		store := objstore.NewFaulty(b.Store, 1)
+		b.store.Store = store
 		b.write(segments)
 		time.Sleep(6 * time.Second)
 		hindmost := read.NewConsumerID()
@@ -99,19 +101,17 @@ func TestAFailedGetForTheShelfFailsNoOtherConsumer(t *testing.T) {
 
 		// Another consumer is beyond what that has loaded, and all its GETs fail.
 		var failed atomic.Int64
-		broken := objstore.NewFaulty(b.Store, 1)
-		broken.SetHook(func(context.Context, objstore.Call, func() error) error {
+		store.SetHook(func(context.Context, objstore.Call, func() error) error {
 			failed.Add(1)
 			return errors.New("the store is unwell")
 		})
-		b.store.Store = broken
 		b.reader.Fetch(t.Context(), b.wants(lane.Slots, 2*lane.Slots, segments-20), read.Limits{Consumer: read.NewConsumerID(), MinBytes: 1, MaxBytes: 1 << 20})
 		time.Sleep(time.Second)
 		if failed.Load() == 0 {
 			t.Fatal("no GET has failed")
 		}
 
-		b.store.Store = b.Store
+		store.SetHook(nil)
 		for b.fetchAs(hindmost, wants, time.Second) < segments {
 		}
 	})
