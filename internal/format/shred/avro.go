@@ -72,7 +72,7 @@ func (s *Shredder) shortText(f *field, rep uint8) bool {
 		return false
 	}
 	end := start + 1 + int(in[start]>>1)
-	if end > len(in) || !isASCII(in[start+1:end]) {
+	if end > len(in) || !column.IsASCII(in[start+1:end]) {
 		return false
 	}
 	s.at = end

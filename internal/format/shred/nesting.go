@@ -3,7 +3,6 @@ package shred
 import (
 	"bytes"
 	"encoding/binary"
-	"unicode/utf8"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -59,28 +58,12 @@ func (f *field) addInteger(rep uint8, n uint64) {
 
 // addBytes reports false if f is a string and b is not one.
 func (s *Shredder) addBytes(f *field, rep uint8, b []byte) bool {
-	if f.Kind == column.String && !isASCII(b) && !utf8.Valid(b) {
+	if f.Kind == column.String && !column.IsText(b) {
 		s.reject(f, rep, "not valid UTF-8")
 		return false
 	}
 	f.vector.AddBytes(rep, b)
 	return true
-}
-
-// isASCII is much faster than utf8.Valid on short strings.
-func isASCII(b []byte) bool {
-	var all uint64
-	switch n := len(b); {
-	case n >= 8:
-		for all = le.Uint64(b[n-8:]); len(b) > 8; b = b[8:] {
-			all |= le.Uint64(b)
-		}
-	case n >= 4:
-		all = uint64(le.Uint32(b) | le.Uint32(b[n-4:]))
-	case n > 0:
-		all = uint64(b[0] | b[n/2] | b[n-1])
-	}
-	return all&0x8080808080808080 == 0
 }
 
 // addSymbol reports false if f's enum lacks the number.

@@ -3,6 +3,7 @@ package shred
 import (
 	"bytes"
 	"math"
+	"math/bits"
 	"strconv"
 )
 
@@ -24,15 +25,13 @@ func appendShortest(dst []byte, f float64, decimals int) []byte {
 			dst = append(dst, '-')
 		}
 		dst = strconv.AppendInt(dst, millionths/1e6, 10)
-		point, fraction := len(dst), int(millionths%1e6)
-		dst = appendTwoDigits(appendTwoDigits(appendTwoDigits(append(dst, '.'), fraction/10000), fraction/100%100), fraction%100)
-		for len(dst) > point+1+decimals && dst[len(dst)-1] == '0' {
-			dst = dst[:len(dst)-1]
+		fraction := eightDigits(uint64(millionths%1e6) * 100)
+		lastZeros := bits.LeadingZeros64(fraction) / 8
+		if decimals = max(decimals, 8-lastZeros); decimals == 0 {
+			return dst
 		}
-		if len(dst) == point+1 {
-			return dst[:point]
-		}
-		return dst
+		end := len(dst) + len(".") + decimals
+		return le.AppendUint64(append(dst, '.'), fraction+asciiZeros)[:end]
 	}
 	start := len(dst)
 	if dst = strconv.AppendFloat(dst, f, 'f', -1, 64); decimals == 0 {

@@ -109,7 +109,7 @@ func (s *Shredder) usualFields(f *field, instance uint64, rep uint8) {
 			break
 		}
 		code, end := opVarintBytes, at+2+int(first)
-		if child.usual == usualText && first < 0x80 && end <= len(in) && isASCII(in[at+2:end]) {
+		if child.usual == usualText && first < 0x80 && end <= len(in) && column.IsASCII(in[at+2:end]) {
 			child.vector.AddBytes(rep, in[at+2:end])
 		} else if child.usual == usualVarint {
 			n, size := protowire.ConsumeVarint(in[at+1:])

@@ -117,7 +117,7 @@ func (f *file) reset() {
 	f.setOptions(Options{})
 	clear(f.stats)
 	f.cells, f.placed, f.checksum = 0, 0, 0
-	f.survey = survey{placer: placer{rows: f.survey.placer.rows}}
+	f.survey = survey{placer: f.survey.placer.emptied()}
 	if f.err != nil {
 		clear(f.habits) // one of them may be what was spoiled
 	}

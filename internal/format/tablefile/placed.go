@@ -5,6 +5,7 @@ package tablefile
 // those entries. The placed sum shows that, at a tenth of the cost. See journal/placed-sum.md.
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -16,7 +17,14 @@ import (
 type placer struct {
 	sum  uint64
 	rows []uint64 // the key of each row of the open page group; all are odd, so no bit of a hash is lost
+
+	// The repetition levels of the group's last column that had any, and the keys of its entries.
+	reps    []uint8
+	entries []uint64
 }
+
+// emptied returns a placer for another file, with p's memory.
+func (p *placer) emptied() placer { return placer{rows: p.rows, reps: p.reps[:0], entries: p.entries} }
 
 // addColumn takes a page group's columns in order. hashes has one for each of v's values,
 // so v need only have its levels.
@@ -24,42 +32,73 @@ func (p *placer) addColumn(v *column.Vector, hashes []uint64) {
 	switch {
 	case v.Leaf.Lo == partitionLeaf:
 		p.rows = append(p.rows[:0], hashes...)
+		p.reps = p.reps[:0]
 	case v.Leaf.Lo == offsetLeaf:
 		for i, h := range hashes {
 			p.rows[i] = cellHash(0, p.rows[i]+h) | 1
 			p.sum += p.rows[i]
 		}
-	case len(hashes) == len(p.rows) && len(v.Def) == len(p.rows):
-		var sum uint64
-		for i, key := range p.rows[:len(hashes)] {
-			sum += key * hashes[i]
-		}
-		p.sum += sum
+	case len(hashes) == 0 && column.Count(v.Def, 0) == len(v.Def):
+		// Nulls of level zero add nothing.
 	default:
-		p.sum += sumEntries(v, hashes, p.rows)
+		p.sum += sumEntries(v, hashes, p.keysOf(v))
 	}
 }
 
-// sumEntries returns what a column with nulls or lists adds to a placed sum.
-func sumEntries(v *column.Vector, hashes, rows []uint64) (sum uint64) {
-	nullHash, present := cellHash(-v.Leaf.ID, 0)|1, v.Leaf.Def
-	row, value, key := 0, 0, uint64(0)
-	for e, def := range v.Def {
-		if e < len(v.Rep) && v.Rep[e] > 0 {
-			key = key*goldenRatio + 2*uint64(v.Rep[e])
-		} else {
-			key = rows[row]
-			row++
-		}
-		if def == present {
-			sum += key * hashes[value]
-			value++
-		} else {
-			sum += key * nullHash * uint64(def)
-		}
+// keysOf returns the key of each of v's entries. The columns of one list have the same.
+func (p *placer) keysOf(v *column.Vector) []uint64 {
+	if len(v.Rep) == 0 {
+		return p.rows
 	}
-	return sum
+	if bytes.Equal(v.Rep, p.reps) {
+		return p.entries
+	}
+	keys, rows := slices.Grow(p.entries[:0], len(v.Rep))[:len(v.Rep)], p.rows
+	row, key := -1, uint64(0)
+	for e, rep := range v.Rep {
+		// Where a list ends cannot be predicted, so both keys are worked out.
+		begins := oneIf(rep == 0)
+		row += int(begins)
+		key = choose(begins, rows[max(row, 0)], key*goldenRatio+2*uint64(rep))
+		keys[e] = key
+	}
+	p.entries = keys
+	p.reps = append(p.reps[:0], v.Rep...)
+	return keys
 }
+
+// sumEntries returns what a column adds to a placed sum.
+func sumEntries(v *column.Vector, hashes, keys []uint64) (sum uint64) {
+	if len(hashes) == len(keys) {
+		for e, key := range keys {
+			sum += key * hashes[e]
+		}
+		return sum
+	}
+	nullHash, present := cellHash(-v.Leaf.ID, 0)|1, v.Leaf.Def
+	keys = keys[:len(v.Def)]
+	e, value := 0, 0
+	for ; e < len(keys) && value < len(hashes); e++ {
+		isValue := oneIf(v.Def[e] == present)
+		sum += keys[e] * choose(isValue, hashes[value], nullHash*uint64(v.Def[e]))
+		value += int(isValue)
+	}
+	var nulls uint64 // after the last value
+	for ; e < len(keys); e++ {
+		nulls += keys[e] * uint64(v.Def[e])
+	}
+	return sum + nulls*nullHash
+}
+
+func oneIf(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// choose returns ifOne or ifZero, as bit says, without a branch.
+func choose(bit, ifOne, ifZero uint64) uint64 { return ifZero ^ (ifZero^ifOne)&-bit }
 
 // addRuns covers what a footer says of the events, which only rendering could work out again.
 func (p *placer) addRuns(runs []Run) {

@@ -133,7 +133,7 @@ func (r *rowReader) skipTo(row int) {
 }
 
 // prefetchRows is about how many rows fit in the processor's nearest cache.
-const prefetchRows = 64
+const prefetchRows = 32
 
 // prefetch takes the next rows for average ones.
 func (r *rowReader) prefetch() {
@@ -182,9 +182,9 @@ func (r *rowReader) readHeaders(h *record.Headers) {
 	*h = record.Headers{Wire: r.headers[:0]}
 	reps := r.vectors[headerKeyLeaf].Rep
 	for more := true; more; {
-		key, value, rawKey := r.bytes(headerKeyLeaf), r.bytes(headerValueLeaf), r.bytes(headerRawKeyLeaf)
-		if rawKey != nil {
-			key = rawKey
+		key, value := r.bytes(headerKeyLeaf), r.bytes(headerValueLeaf)
+		if i := r.next(headerRawKeyLeaf); i >= 0 {
+			key = r.vectors[headerRawKeyLeaf].At(i)
 		}
 		if key != nil {
 			h.Add(key, value)

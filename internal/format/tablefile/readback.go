@@ -103,7 +103,7 @@ func swapRows(a, b []column.Vector) {
 }
 
 func sameRows(a, b *column.Vector) bool {
-	return sameLevels(a, b) && slices.Equal(a.Numbers, b.Numbers) && slices.Equal(a.Offsets, b.Offsets) && bytes.Equal(a.Bytes, b.Bytes)
+	return sameLevels(a, b) && a.SameValues(b)
 }
 
 func sameLevels(a, b *column.Vector) bool {

@@ -3,7 +3,6 @@ package tablefile
 import (
 	"bytes"
 	"fmt"
-	"unicode/utf8"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/hole"
@@ -281,7 +280,7 @@ func (w *Writer) addHeaders(headers record.Headers) (schemas schemaHeaders) {
 	for key, value := range headers.All() {
 		schemas.note(key, value)
 		var rawKey []byte
-		if !utf8.Valid(key) {
+		if !column.IsText(key) {
 			// Engines read the key as text, and consumers need its bytes.
 			rawKey = key
 			key = bytes.ToValidUTF8(key, []byte("\uFFFD"))
