@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// The room for loading ahead is shared out among the late consumers, and among at least this many.
+	// At least this many late consumers fit side by side in the room for loading ahead.
 	minShares = 3
 	// A partition waits only for those that are at most maxLead behind it. Beyond that, another share begins.
 	maxLead = 20 * time.Second
@@ -60,6 +60,17 @@ type queuedBlock struct {
 	demand      demand
 	lookedAhead bool    // see lookAheadForLane
 	atEdge      *recent // set if the tail cache has the block, but not for long. See edge.go.
+}
+
+func (b *queuedBlock) bytes() int { return b.entry.BlockBytes + unitOverhead }
+
+func (q *blockQueue) bytesFor(c *cache) (bytes int) {
+	for i := range q.blocks {
+		if b := &q.blocks[i]; b.cache == c {
+			bytes += b.bytes()
+		}
+	}
+	return bytes
 }
 
 func (q *blockQueue) reset() {
@@ -124,6 +135,7 @@ func (f *fetch) loadOldest(c *cache) (fits bool) {
 	}
 
 	fits = true
+	share := c.aheadShare(f.queue.bytesFor(c))
 	var shareBeganMs int64
 	var room int
 	var ofStalled []queuedBlock
@@ -134,9 +146,9 @@ func (f *fetch) loadOldest(c *cache) (fits bool) {
 		}
 		if isFirst := len(stalled) == 0; isFirst || b.timeMs-shareBeganMs > maxLead.Milliseconds() {
 			shareBeganMs = b.timeMs
-			room = c.aheadShare()
+			room = share
 		}
-		if room <= 0 && !f.longAway {
+		if room < 0 && !f.longAway {
 			fits = false
 			continue
 		}
@@ -147,7 +159,7 @@ func (f *fetch) loadOldest(c *cache) (fits bool) {
 			ofStalled = append(ofStalled, b)
 			continue
 		}
-		room -= b.entry.BlockBytes + unitOverhead
+		room -= b.bytes()
 		load(b)
 	}
 	// A lane that does not move on holds up no other, and gets the room that they leave.

@@ -13,7 +13,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,11 +34,19 @@ type shelf struct {
 	replay *cache
 	// late is len(consumers).
 	late atomic.Int32
+	// wanted is the sum of the consumers' aheadBytes.
+	wanted atomic.Int64
 
 	mu        sync.Mutex
-	consumers map[ConsumerID]time.Time // when each was last seen late
+	consumers map[ConsumerID]lateConsumer
 	lanes     map[lane.ID]*lateLane
 	segments  map[string][]*shelfBlock // the same blocks as the lanes have
+}
+
+type lateConsumer struct {
+	seen time.Time
+	// aheadBytes is what it would like to have loaded. Those that are at the same place in a lane each count their part.
+	aheadBytes int
 }
 
 // A lateLane is a lane that has late consumers.
@@ -76,6 +83,17 @@ func (l *lateLane) expects(e entryPlace) bool {
 	return slices.ContainsFunc(l.laggards, func(b laggard) bool { return b.reaches(e) && b.slots&e.filled != 0 })
 }
 
+// countNear counts the consumers that load about the same blocks as one that is at e.
+func (l *lateLane) countNear(e *lane.Entry) (count int) {
+	const nearMs = 1000
+	for i := range l.laggards {
+		if apart := l.laggards[i].at.timeMs - e.TimeMs; max(apart, -apart) <= nearMs {
+			count++
+		}
+	}
+	return count
+}
+
 // A shelfBlock is a block that a late consumer will come to.
 type shelfBlock struct {
 	entry *lane.Entry
@@ -106,7 +124,7 @@ func (c *storedCopy) await(ctx context.Context) []byte {
 }
 
 func newShelf(replay *cache) *shelf {
-	return &shelf{replay: replay, consumers: map[ConsumerID]time.Time{}, lanes: map[lane.ID]*lateLane{}, segments: map[string][]*shelfBlock{}}
+	return &shelf{replay: replay, consumers: map[ConsumerID]lateConsumer{}, lanes: map[lane.ID]*lateLane{}, segments: map[string][]*shelfBlock{}}
 }
 
 // note puts a consumer at the oldest block that a collect has listed of each lane.
@@ -120,26 +138,34 @@ func (s *shelf) note(f *fetch) {
 	if _, wasLate := s.consumers[f.consumer]; len(queued) == 0 && !wasLate {
 		return
 	}
-	if len(queued) == 0 {
-		delete(s.consumers, f.consumer)
-	} else {
-		s.consumers[f.consumer] = f.now
-	}
-	s.late.Store(int32(len(s.consumers)))
 
-	oldest := map[lane.ID]*lane.Entry{}
-	for _, b := range queued {
-		if other := oldest[b.entry.Lane]; other == nil || b.entry.Position < other.Position {
-			oldest[b.entry.Lane] = b.entry
-		}
+	type listing struct {
+		oldest *lane.Entry
+		bytes  int
 	}
+	listed := map[lane.ID]listing{}
+	for _, b := range queued {
+		l := listed[b.entry.Lane]
+		if l.oldest == nil || b.entry.Position < l.oldest.Position {
+			l.oldest = b.entry
+		}
+		l.bytes += b.bytes()
+		listed[b.entry.Lane] = l
+	}
+	aheadBytes := 0
 	for id, use := range f.lanes {
-		if e := oldest[id]; e != nil {
-			s.moveLaggard(f.consumer, use, e, f.now)
+		if own := listed[id]; own.oldest != nil {
+			s.moveLaggard(f.consumer, use, own.oldest, f.now)
+			aheadBytes += own.bytes / s.lanes[id].countNear(own.oldest)
 		} else if l := s.lanes[id]; l != nil {
 			s.removeLaggards(id, l, func(b laggard) bool { return b.consumer == f.consumer })
 		}
 	}
+	s.forget(f.consumer)
+	if len(queued) > 0 {
+		s.remember(f.consumer, lateConsumer{f.now, min(aheadBytes, s.replay.budget/minShares)})
+	}
+
 	// Blocks that are older than the window are known only from plans.
 	for _, b := range queued {
 		if !b.planned || b.cached {
@@ -149,6 +175,18 @@ func (s *shelf) note(f *fetch) {
 			s.expect(l, b.entry)
 		}
 	}
+}
+
+func (s *shelf) remember(id ConsumerID, c lateConsumer) {
+	s.consumers[id] = c
+	s.wanted.Add(int64(c.aheadBytes))
+	s.late.Store(int32(len(s.consumers)))
+}
+
+func (s *shelf) forget(id ConsumerID) {
+	s.wanted.Add(-int64(s.consumers[id].aheadBytes))
+	delete(s.consumers, id)
+	s.late.Store(int32(len(s.consumers)))
 }
 
 // moveLaggard puts a consumer at e, and lists the blocks that follow in the lane's window.
@@ -270,8 +308,11 @@ func (s *shelf) sort(name string, wanted []wantedBlock) (shelved, fetched []want
 func (s *shelf) tidy(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.consumers, func(_ ConsumerID, seen time.Time) bool { return now.Sub(seen) > pinLife })
-	s.late.Store(int32(len(s.consumers)))
+	for id, c := range s.consumers {
+		if now.Sub(c.seen) > pinLife {
+			s.forget(id)
+		}
+	}
 	for id, l := range s.lanes {
 		s.removeLaggards(id, l, func(b laggard) bool { return now.Sub(b.seen) > pinLife })
 	}

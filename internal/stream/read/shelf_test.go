@@ -116,3 +116,29 @@ func TestAFailedGetForTheShelfFailsNoOtherConsumer(t *testing.T) {
 		}
 	})
 }
+
+// They load the same blocks, so dividing the room by their number would leave each far too little.
+func TestAConsumerForEachPartitionLoadsAsFarAheadAsOneForAll(t *testing.T) {
+	tier.Slow(t)
+	synctest.Test(t, func(t *testing.T) {
+		const segments = 160
+		b := newBacklog(t, 8<<20)
+		b.write(segments)
+		time.Sleep(6 * time.Second)
+
+		began := time.Now()
+		var consumers sync.WaitGroup
+		for partition := range int32(backlogPartitions) {
+			consumers.Go(func() {
+				wants := b.wants(partition, partition+1, 0)
+				wants[0].MaxBytes = read.DefaultPartitionBytes
+				for id := read.NewConsumerID(); b.fetchAs(id, wants, time.Second) < segments; {
+				}
+			})
+		}
+		consumers.Wait()
+		if took := time.Since(began); took > segments*segmentGap/4 {
+			t.Errorf("%v of events took %v", segments*segmentGap, took)
+		}
+	})
+}
