@@ -58,6 +58,7 @@ func (c *catalogCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	defer heap.AllowGarbage(192 << 20)()
 	heap.UseHugePages(1 << 30)
+	go heap.MapProgramOnHugePages(ctx)
 	adm, source, err := c.secure(log, "catalog", c.Admin, c.Listen, cmp.Or(c.PeerListen, c.Members[c.Name], c.Listen))
 	if err != nil {
 		return err

@@ -24,13 +24,18 @@ func Bound(limitBytes int64) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { trim(ctx) })
+	if slack(limitBytes) >= ampleBytes {
+		running.Go(func() { MapProgramOnHugePages(ctx) })
+	}
 	return func() { cancel(); running.Wait() }
 }
+
+// ampleBytes is slack enough for the collector, and for the whole program besides.
+const ampleBytes = 384 << 20
 
 // slack is how far below the process's limit the collector's lies. That one does not count the
 // program's code, and the heap passes it by whatever is allocated while a collection runs.
 // Neither shrinks with the limit, so a small process needs a larger part than a tenth.
 func slack(limitBytes int64) int64 {
-	const ampleBytes = 384 << 20
 	return max(limitBytes/10, min(limitBytes/4, ampleBytes))
 }
