@@ -8,9 +8,19 @@ The reads passed the timeout, and all the requests behind them on their connecti
 
 **To see it** takes one cell in three zones, with 75,000 events/s from 600 producers. One seat is stopped on and off until it is swapped, and the load is then paused for 11 s. That left 348,186 events unacknowledged.
 
-**Fix.** The read is a lookup: not paced, with nothing read ahead or kept. In simulated time, 48 lookups of three files take 4 round trips, where they took 80.
-**That is not enough.** Of two runs with it, one recovered. In the other the successor was swapped too, and 338,007 events were left.
+**Fix.** The comparison stays exact, and reads less. These are single runs of that scene, on six cores that it fills.
 
-**Cost.** A user's retries can now decode table files at full speed, on all threads but one.
+| Change | Not acknowledged | `REQUEST_TIMED_OUT` |
+|---|---|---|
+| None | 348,186 | 36,475 |
+| The read is a lookup: not paced, with nothing read ahead or kept | 338,007, after a second swap. Another run had no second swap, and recovered | 43,865 |
+| **And it finds the original's block,** through the checkpoints' trails of the last 20 s. Waiting lookups look again only every 20 ms | 0 and 0, with no second swap | 0 and 0 |
+| Not chosen: an equal fingerprint answers a plain retry, with no read ([patch](../set-aside/retries-by-fingerprint.patch)) | 0, through a second swap | 0 |
 
-**Tests:** `TestLookupsOfFoldedEventsAreNoReplay` and `TestRetriesOfManyLanesAreReadInTurn`.
+The last is the cheapest, but 32 bits can be made to collide, and a retry is to be acknowledged only if it is the same events.
+The blocks of a seat's last seconds are tens of megabytes. The page groups that hold the same events have all zones' for ten seconds, which is more than the cache.
+Letting a slow seat answer before its connections are cut would make fewer retries, and its clients later. That was not tried.
+
+**Cost.** A successor reads up to eight trails for each band, once. A user's retries can decode table files at full speed, on all threads but one.
+
+**Tests:** `TestLookupsOfRecentEventsReadTheirBlocksThoughTheyAreFolded`, `TestLookupsOfFoldedEventsAreNoReplay` and `TestRetriesOfManyLanesAreReadInTurn`.

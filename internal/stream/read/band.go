@@ -31,8 +31,8 @@ type bandFollower struct {
 	watched atomic.Bool
 	// lost is set while the band cannot be read, and may be moving on unseen.
 	lost atomic.Bool
-	// complete is set once older entries have been read, or tried. See recall.go.
-	complete atomic.Bool
+	// See recall.go.
+	fromCatalog, fromTrails recollection
 
 	mu       sync.Mutex    // guards the lanes too
 	head     lane.Position // of the newest entry that was dealt out
@@ -40,7 +40,6 @@ type bandFollower struct {
 	fetched  time.Time
 	heard    time.Time
 	stopFeed func()
-	recalled chan struct{} // closed when complete is set
 }
 
 func (r *Reader) follower(id lane.ID) *follower { return r.band(id.Band()).lane(id) }
