@@ -83,16 +83,18 @@ func (l *lateLane) expects(e entryPlace) bool {
 	return slices.ContainsFunc(l.laggards, func(b laggard) bool { return b.reaches(e) && b.slots&e.filled != 0 })
 }
 
-// countNear counts the consumers that load about the same blocks as one that is at e.
-func (l *lateLane) countNear(e *lane.Entry) (count int) {
+// countNear counts the consumers that load about the same blocks as one that is at an entry of that time.
+func (l *lateLane) countNear(timeMs int64) (count int) {
 	const nearMs = 1000
 	for i := range l.laggards {
-		if apart := l.laggards[i].at.timeMs - e.TimeMs; max(apart, -apart) <= nearMs {
+		if apart := l.laggards[i].at.timeMs - timeMs; max(apart, -apart) <= nearMs {
 			count++
 		}
 	}
 	return count
 }
+
+func (l *lateLane) isInStep() bool { return l.countNear(l.laggards[0].at.timeMs) == len(l.laggards) }
 
 // A shelfBlock is a block that a late consumer will come to.
 type shelfBlock struct {
@@ -156,14 +158,14 @@ func (s *shelf) note(f *fetch) {
 	for id, use := range f.lanes {
 		if own := listed[id]; own.oldest != nil {
 			s.moveLaggard(f.consumer, use, own.oldest, f.now)
-			aheadBytes += own.bytes / s.lanes[id].countNear(own.oldest)
+			aheadBytes += own.bytes / s.lanes[id].countNear(own.oldest.TimeMs)
 		} else if l := s.lanes[id]; l != nil {
 			s.removeLaggards(id, l, func(b laggard) bool { return b.consumer == f.consumer })
 		}
 	}
 	s.forget(f.consumer)
 	if len(queued) > 0 {
-		s.remember(f.consumer, lateConsumer{f.now, min(aheadBytes, s.replay.budget/minShares)})
+		s.remember(f.consumer, lateConsumer{f.now, s.replay.mostWanted(aheadBytes)})
 	}
 
 	// Blocks that are older than the window are known only from plans.
@@ -289,8 +291,12 @@ func (s *shelf) sort(name string, wanted []wantedBlock) (shelved, fetched []want
 	}
 
 	for _, b := range expected {
-		// The wanted ones are kept too. The cache may evict one that a lane's quiet partitions have read, before its busy ones come.
-		if b.copy != nil || !s.replay.shelve(b.bytes()) {
+		if b.copy != nil {
+			continue
+		}
+		// A copy of what the cache gets would only take the room for loading ahead, unless somebody comes much later.
+		inCache := s.replay.has(blockKey(b.entry.Block)) && s.lanes[b.entry.Lane].isInStep()
+		if inCache || !s.replay.shelve(b.bytes()) {
 			continue
 		}
 		b.copy = &storedCopy{done: make(chan struct{})}
