@@ -23,7 +23,7 @@ checksums at 18 GB/s, and one wait for memory for each copy and each producer's 
 | Join and send the segment, twice | 0.3 | 0.25 | |
 | All | 5.8 | 3.1 | |
 
-One miss of the cache cost about 130 ns here. So a load that the next instruction needs was as dear as check-summing the event three times.
+One miss of the cache cost about 130 ns here. So a load that the next instruction needs was as dear as check-summing the whole event twice.
 
 ## Kept in brokers
 
@@ -85,6 +85,7 @@ In the last run some tables had their first commit later. Until then each load o
 | Committing the catalog's database every second, not every 100 ms | 1.24 against 1.25 |
 | Decoding the read-back into memory that is not cleared | 4,109 → 4,039 ns an event, but 1 to 3% slower in five more pairs. The wait for memory only moves into the decoder |
 | A lane's view of an entry on the stack | 10% slower in three pairs of large offers, and mixed with small ones |
+| Filling the catalog's log files with zeros beforehand | A write and its sync take 100 µs of CPU for 155, in a script. That is 2% of the catalog, for touching files that etcd owns |
 | `klauspost/crc32` | No faster. Its AVX-512 code for this polynomial is switched off |
 | A profile-guided build | The catalog 0 to 3% slower, and brokers 3 to 5%. Compactors were 5 to 10% faster. It takes nine minutes of CPU to compile |
 

@@ -155,7 +155,7 @@ func (s *sequenceGaps) review(ref topicRef, b *ingest.Batch, quirks *quirk.Profi
 			last.sequence = b.Sequence
 		}
 		s.record(key, last.sequence)
-	case b.Err == errInflation, errors.Is(b.Err, errStaleTopics):
+	case errors.Is(b.Err, errInflation), errors.Is(b.Err, errStaleTopics):
 		s.record(key, -1)
 	}
 }
