@@ -41,6 +41,15 @@ In the simulation of those 200 brokers, from 3M events/s on 26 cells, in 40 s:
 The simulation had given 48 cells where the machines had 47. **The cost** is in the first row: a rise that stops early moves 29% of the traffic at once, where five splits would have done.
 And a seat whose machine chokes its consumers, but not its uploads, now keeps its seat. Neither was measured on separate machines.
 
+On real processes, with five cells of small seats on six cores, alternately, three runs each:
+
+| The rate rises | Cells in the end: before; after | The p99 of the worst second, ms: before; after |
+|---|---|---|
+| By 40% | 10, 9, 10; 8, 9, 9 | 838, 734, 673; **2,465**, 739, 749 |
+| By 90% | 10, 10, 10; 9, 10, 9 | 743, 707, 1,005; 1,184, 1,042, 965 |
+
+So cutting all lanes anew saves seats, and **is no cheaper a move.** We do not know what made one run so late. With so few cells, one that surges is often split first, and four of the six runs took more than one decision.
+
 ## Not built
 
 | Option | |

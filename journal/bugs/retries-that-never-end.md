@@ -17,7 +17,11 @@ The reads passed the timeout, and all the requests behind them on their connecti
 | **And it finds the original's block,** through the checkpoints' trails of the last 20 s. Waiting lookups look again only every 20 ms | 0 and 0, with no second swap | 0 and 0 |
 | Not chosen: an equal fingerprint answers a plain retry, with no read ([patch](../set-aside/retries-by-fingerprint.patch)) | 0, through a second swap | 0 |
 
-The last is the cheapest, but 32 bits can be made to collide, and a retry is to be acknowledged only if it is the same events.
+With the fix, none was left after pauses of 20 s and, at 50,000 events/s, of 24 s, nor when the successor was stopped on and off in its turn. Comparisons still took up to 5 s.
+Originals that are over 20 s old still cost a page group each. No run failed on that, but none had more than 17,000 retries after such a pause.
+In one run a connection was silent until its client's timeout of 30 s, though the brokers had caught up. The cause was not found.
+
+The fingerprint is the cheapest, but 32 bits can be made to collide, and a retry is to be acknowledged only if it is the same events.
 The blocks of a seat's last seconds are tens of megabytes. The page groups that hold the same events have all zones' for ten seconds, which is more than the cache.
 Letting a slow seat answer before its connections are cut would make fewer retries, and its clients later. That was not tried.
 
