@@ -59,7 +59,7 @@ Events now count as old from ten seconds.
 
 ## What is left
 
-- **Consumers do not keep step with each other.** With one lane for each of 64 consumers, runs took from 4 s to never, before and after. The longest came only with the gap that a GET may span left at its full size, which is eight times too wide for this model.
+- **Consumers do not keep step with each other,** though they [now share GETs](consumers-out-of-step.md). With one lane for each of 64 consumers, runs took from 4 s to never, before and after. The longest came only with the gap that a GET may span left at its full size, which is eight times too wide for this model.
 - After one power loss of the catalog with the first change, one cell's events were still 40 to 58 s late a minute on. Its seats sent nobody to a spare, had held producers back, and acknowledgements went on for 8 s after the load had ended. So that is probably the producers' backlog.
 - A usual second's p99 at the plain peak is untouched.
 
