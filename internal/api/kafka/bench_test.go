@@ -147,7 +147,9 @@ func BenchmarkFetchInASession(b *testing.B) {
 	}
 	var session fetchSession
 	var marks bookmarks
-	session.apply(&call)
+	if problem := session.apply(&call); problem != nil {
+		b.Fatal(problem)
+	}
 	marks.note(&call)
 	for b.Loop() {
 		session.update(moved)
