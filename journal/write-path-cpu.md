@@ -84,6 +84,7 @@ In the last run some tables had their first commit later. Until then each load o
 | 4 ms between the rounds of Raft that confirm reads | 1.21 cores against 1.23, and reads take twice as long |
 | Committing the catalog's database every second, not every 100 ms | 1.24 against 1.25 |
 | Decoding the read-back into memory that is not cleared | 4,109 → 4,039 ns an event, but 1 to 3% slower in five more pairs. The wait for memory only moves into the decoder |
+| Reading ahead each record's last line too; every second line; only the first two | 1 to 4% slower in five pairs of six; 4% slower twice; 1% faster twice, which is noise. The first line of a record is nearly all of the wait |
 | A lane's view of an entry on the stack | 10% slower in three pairs of large offers, and mixed with small ones |
 | Filling the catalog's log files with zeros beforehand | A write and its sync take 100 µs of CPU for 155, in a script. That is 2% of the catalog, for touching files that etcd owns |
 | `klauspost/crc32` | No faster. Its AVX-512 code for this polynomial is switched off |
