@@ -27,12 +27,22 @@ An event is about ten lines of memory in its columns, and a page group of severa
 | Four small things, which cannot be timed alone, and prefetching 32 rows in place of 64 (bbe702c6) | −0.8 to −4.0 in twelve pairs | |
 | **All of those** | **−18, −12, −12, −11** | **−20, −18, −31, −37** |
 
-Topics that nothing was tuned to (`BenchmarkTraffic`) gain 0 to 4% together. Of them, 2,000 sparse columns are about 5% worse, since each column is touched for few values.
+Topics that nothing was tuned to (`BenchmarkTraffic`) fold 1 to 3% cheaper together, and are decoded 5 to 11% cheaper. The one with 2,000 sparse columns folds about 4% dearer, probably since each column is touched for few values.
 
-REAL
+**A real compactor's total did not fall.** One compactor at scale 0.05 with a retention of 20 s, 77ba9b62 and bbe702c6 alternately, with every answer checked:
+
+| | Before | After |
+|---|---|---|
+| Folding, in seconds of a 15 s profile | 9.6, 8.7, 9.5 | 8.5, 8.7, 7.1 |
+| Merging, in the three profiles together | 2.9 | 5.6 |
+| Megabytes merged | 21, 16, 21 | 55, 72, 68 |
+| µs an event | 12.4, 12.1, 12.6 | 12.6, 11.9, 13.2 |
+
+Merges rest while folds are busy, and with so short a retention files then expire unmerged. So what the folds saved probably went into merges that had been left out. Other changes lie between those commits too.
 
 | Not kept | Fold, % | |
 |---|---|---|
+| [A CRC of each column in place of the writer's hash of each cell](set-aside/fold-cpu-witness.patch) | −2.3, −3.0, −4.0, −4.2 | It weakens the guard: 32 bits for 64, and the stored sum of cells would be worked out only once |
 | One loop for a JSON object's usual members, which takes strings 16 and digits 8 bytes at once | +0.1, +0.1, +1.2, −2.9 | It saved 300 instructions of the 2,500 that we had counted on |
 | Render each 64 rows as they are added, while they are in the cache | +1.1, −3.3, −2.6, −1.4 | An upper bound: it lacked the further checksums that it would need |
 | Touch a partition's batches before scanning them | 0 | In a real compactor, 0.5 to 0.7% of the profile in place of 0.8 to 1.1 |
