@@ -82,7 +82,7 @@ func (r *Renderer) Render(dst, shape []byte) ([]byte, bool) {
 	}
 	r.open = r.open[:0]
 	r.extraText = nil
-	for at, ok := 1, true; ; {
+	for at := 1; ; {
 		dst = slices.Grow(dst, roomBytes)
 		var end int
 		end, at = r.renderUsual(dst[:cap(dst)], len(dst), shape, at)
@@ -90,6 +90,7 @@ func (r *Renderer) Render(dst, shape []byte) ([]byte, bool) {
 		if at >= len(shape) {
 			return dst, len(r.open) == 0
 		}
+		var ok bool
 		if dst, at, ok = r.renderStep(dst, shape, at); !ok {
 			return dst, false
 		}
