@@ -25,7 +25,10 @@ import (
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 )
 
-var partitions = flag.Int("partitions", larkfield.PeakPartitions/100, "of all topics; each gets the peak's rate")
+var (
+	partitions = flag.Int("partitions", larkfield.PeakPartitions/100, "of all topics; each gets the peak's rate")
+	mixFolds   = flag.Int("mix-folds", 4, "how many folds BenchmarkMix merges")
+)
 
 const (
 	lanePartitions = 20
@@ -285,4 +288,32 @@ func BenchmarkFloor(b *testing.B) {
 			s.fold(b, writers[i])
 		}
 	})
+}
+
+// BenchmarkMix is what a compactor does to the four large topics, in Larkfield's proportions.
+func BenchmarkMix(b *testing.B) {
+	all, total := samples(b, *mixFolds), sample{}
+	writers, folded := make([]*tablefile.Writer, len(all)), make([][][]byte, len(all))
+	for i, s := range all {
+		writers[i] = newWriter(b, s.layout)
+		folded[i], _, _ = s.fold(b, writers[i])
+		total.events += s.events
+	}
+	run := func(name string, pass func(i int) (size int64)) {
+		b.Run(name, func(b *testing.B) {
+			var size int64
+			total.measure(b, func() {
+				size = 0
+				for i := range all {
+					size += pass(i)
+				}
+			})
+			b.ReportMetric(float64(size)/float64(total.events), "B/event")
+		})
+	}
+	run("fold", func(i int) int64 {
+		_, size, _ := all[i].fold(b, writers[i])
+		return size
+	})
+	run("merge", func(i int) int64 { return all[i].merge(b, folded[i], io.Discard).Size })
 }
