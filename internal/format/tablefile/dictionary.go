@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/parquet-go/parquet-go/format"
+
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
@@ -75,6 +77,14 @@ func (d *dictionary) build(v *column.Vector, more []span, values int, h *habit) 
 	}
 	h.distinct = len(d.keys)
 	return ok && len(d.keys) <= values*d.quarters/4
+}
+
+// isLarge reports whether matching whole values would do as well as d. That takes a fraction
+// of the time, since a dictionary's strings are looked up again among those of its chunk.
+func (d *dictionary) isLarge() bool {
+	values := len(d.indexes)
+	shortStrings := physicalType(d.values.Leaf) == format.ByteArray && len(d.values.Bytes) <= len(d.keys)*maxSampledValueBytes
+	return shortStrings && len(d.values.Bytes) >= 2*trialBytes && 3*len(d.keys) > values
 }
 
 // stretch returns how many of some values to take before the next look. Looking

@@ -3,14 +3,18 @@
 package tablefile
 
 import (
+	"crypto/md5"
 	"database/sql"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	_ "github.com/duckdb/duckdb-go/v2"
+
+	"github.com/tarnhq/tarn/internal/format/record"
 )
 
 // wantSQL checks that DuckDB finds each condition true for the given number of rows.
@@ -129,4 +133,31 @@ func TestDuckDBAgreesWithItsOwnJSONParserOnLargeGroups(t *testing.T) {
 		`n = (decode(_kafka_key)->>'n')::BIGINT AND f = (decode(_kafka_key)->>'f')::DOUBLE AND s = (decode(_kafka_key)->>'s')`: len(events),
 		`l[1].m[1] = (decode(_kafka_key)->>'$.l[0].m[0]')::BIGINT AND l[1].k[1] = (decode(_kafka_key)->>'$.l[0].k[0]')`:        len(events),
 	})
+}
+
+// Tarn writes these frames itself, and reads them back with another zstd than engines have.
+func TestDuckDBReadsPagesWhoseMatchesAreWholeValues(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	w := must(NewWriter(Layout{}))
+	rows, pagesOfRepeats := 0, 0
+	for range 40 {
+		text, offsets := repeatingValues(random, 20_000+random.IntN(300_000), 6)
+		clear(w.file.habits)
+		w.file.habits[keyLeaf].repeats = true
+		for i := range min(len(offsets)-1, 20_000) {
+			key := text[offsets[i]:offsets[i+1]]
+			sum := md5.Sum(key)
+			check(t, w.Add(0, record.Offset(rows), 0, &record.Record{Key: key, Value: sum[:4]}))
+			rows++
+		}
+		w.endGroup()
+		if w.file.habits[keyLeaf].text.method == repeated {
+			pagesOfRepeats++
+		}
+	}
+	if pagesOfRepeats < 15 {
+		t.Errorf("only %d pages were written by their repeats", pagesOfRepeats)
+	}
+	data, _ := finish(t, w)
+	wantSQL(t, data, map[string]int{"starts_with(md5(_kafka_key), lower(hex(_kafka_value)))": rows})
 }

@@ -48,10 +48,12 @@ var encoders = sync.Pool{New: func() any {
 // A habit is what one column's last page showed about it, which spares the next
 // a sample and a vain attempt at a dictionary.
 type habit struct {
-	unique                      bool // a dictionary did not pay
-	barred                      bool // it would have, but for wouldRepeat
-	distinct                    int
+	unique   bool // a dictionary did not pay
+	repeats  bool // it would have, but was too large, or would have had a string twice
+	distinct int
+
 	dictionary, indexes, values verdict
+	head, text                  verdict // see appendText
 }
 
 // addPage appends the rows of v and then those of more to e.group, as the next page
@@ -63,14 +65,14 @@ func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *hab
 		s.appendLevels(v)
 		values += s.values()
 	}
-	tried := values >= minEncodedValues && physicalType(v.Leaf) != format.Boolean && !h.unique && !h.barred
+	tried := values >= minEncodedValues && physicalType(v.Leaf) != format.Boolean && !h.unique && !h.repeats
 	indexed := tried && e.dictionary.build(v, more, values, h)
 	if tried && !indexed && values >= minTellingValues {
 		h.unique = true
 	}
-	if indexed && c.wouldRepeat(&e.dictionary.values) {
+	if indexed && (e.dictionary.isLarge() || c.wouldRepeat(&e.dictionary.values)) {
 		indexed = false
-		h.barred = true
+		h.repeats = true
 	}
 
 	var s summary
@@ -101,12 +103,10 @@ func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *hab
 	}
 	header.plainBytes = len(e.page) + len(text)
 	switch {
-	case h.barred: // its values repeat, if too far apart for a sample to show it
-		e.compressed = e.appendMatched(e.compressed[:0], e.page, text)
 	case len(text) == 0:
 		e.compressed = e.appendFrame(e.compressed[:0], nil, e.page, values, verdict)
 	default:
-		e.compressed = e.appendFrame(e.compressed[:0], e.page, text, values, verdict)
+		e.compressed = e.appendText(e.compressed[:0], e.page, text, v.Offsets, h)
 	}
 	header.storedBytes = len(e.compressed)
 

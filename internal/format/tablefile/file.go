@@ -226,10 +226,7 @@ func (f *file) encodeGroup() (data []byte, memory int64) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	e.group = e.group[:0]
-	e.gainPercent = entropyGainPercent
-	if f.options.Light {
-		e.gainPercent = lightGainPercent
-	}
+	e.light = f.options.Light
 	for i := range f.vectors {
 		memory += int64(e.addPage(&f.open, &f.vectors[i], f.spans[i], &f.habits[i]))
 		// A reader holds the shared values too.
