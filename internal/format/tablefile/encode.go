@@ -33,6 +33,7 @@ type encoder struct {
 	compressor
 	dictionary dictionary
 	added      column.Vector // to the chunk's dictionary
+	gathered   column.Vector // see borrow
 	renumbered []int32
 	int32s     []int32
 	page       []byte
@@ -42,7 +43,7 @@ type encoder struct {
 }
 
 var encoders = sync.Pool{New: func() any {
-	return &encoder{compressor: newCompressor(), dictionary: newDictionary(), added: column.Vector{Offsets: []uint32{0}}}
+	return &encoder{compressor: newCompressor(), dictionary: newDictionary(), added: column.Vector{Offsets: []uint32{0}}, gathered: column.Vector{Offsets: []uint32{0}}}
 }}
 
 // A habit is what one column's last page showed about it, which spares the next
@@ -54,6 +55,16 @@ type habit struct {
 
 	dictionary, indexes, values verdict
 	head, text                  verdict // see appendText
+}
+
+// borrow returns a copy of v for addPage to add spans to. All columns pass through the
+// one vector, which stays in the processor's cache, and need not be grown for each merge.
+func (e *encoder) borrow(v *column.Vector) *column.Vector {
+	e.gathered.Reset()
+	e.gathered.Leaf = v.Leaf
+	e.gathered.AppendLevels(v, 0, len(v.Def))
+	e.gathered.AppendValues(v, 0, v.Values())
+	return &e.gathered
 }
 
 // addPage appends the rows of v and then those of more to e.group, as the next page

@@ -228,7 +228,11 @@ func (f *file) encodeGroup() (data []byte, memory int64) {
 	e.group = e.group[:0]
 	e.light = f.options.Light
 	for i := range f.vectors {
-		memory += int64(e.addPage(&f.open, &f.vectors[i], f.spans[i], &f.habits[i]))
+		v := &f.vectors[i]
+		if f.inherits {
+			v = e.borrow(v) // its read-back does not look at the rows
+		}
+		memory += int64(e.addPage(&f.open, v, f.spans[i], &f.habits[i]))
 		// A reader holds the shared values too.
 		if c := &f.open.chunks[i]; c.sharedEntries > 0 {
 			memory += int64(c.sharing.values.Size())
