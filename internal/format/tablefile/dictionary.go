@@ -1,10 +1,7 @@
 package tablefile
 
 import (
-	"bytes"
-	"hash/maphash"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -13,52 +10,43 @@ import (
 )
 
 const (
-	// dictionarySlack is how many distinct values a column may begin with
+	// dictionarySlack is how many new values a page may begin with
 	// before their share counts against it.
 	dictionarySlack = 128
 	firstSlots      = 1024
 	// stretchValues are taken between two looks at that share.
 	stretchValues = 256
-	// maxInlineBytes is the longest value that is its own key.
-	maxInlineBytes = column.Stride - 1
 )
 
-// A dictionary finds the distinct values of one chunk. It lives no longer
-// than the chunk, so values that never repeat cannot make it grow.
+// A dictionary turns one page's values into indexes of its chunk's dictionary. It forgets
+// the values that the chunk does not share, so those that never repeat cannot make it grow.
 type dictionary struct {
-	values   column.Vector // without levels
-	indexes  []int32
-	quarters int // the share of distinct values that is allowed
+	valueSet             // the values that the page adds
+	shared     *valueSet // those that it may use besides
+	firstEntry int32     // the index of the first that it adds
 
-	keys  []key   // of each distinct value
-	slots []int32 // an open-addressed table of indexes, plus one
-	// Secret, so that producers cannot make values collide.
-	seed maphash.Seed
-	salt key
+	indexes       []int32
+	highestShared int32 // of the indexes, or -1
+	quarters      int   // the share of new values that is allowed
+
+	// Of one stretch of values.
+	pickedKeys [stretchValues]key
+	found      [stretchValues]int32
 }
-
-// A key is a number, a short value with its length, or a long value's hash.
-// Most values are thus hashed and compared without a call.
-type key struct{ low, high uint64 }
-
-// inlineMasks keeps the first n bytes of a key.
-var inlineMasks = func() (masks [maxInlineBytes + 1]key) {
-	for n := range masks {
-		masks[n] = key{1<<(8*n) - 1, 1<<(8*max(n-8, 0)) - 1}
-	}
-	return masks
-}()
 
 func newDictionary() dictionary {
-	return dictionary{values: column.Vector{Offsets: []uint32{0}}, seed: maphash.MakeSeed(), salt: key{rand.Uint64(), rand.Uint64()}}
+	return dictionary{valueSet: valueSet{values: column.Vector{Offsets: []uint32{0}}}}
 }
 
-// build reports whether the values of v and of more repeat enough to be worth a
-// dictionary. It gives up early on those that do not.
-func (d *dictionary) build(v *column.Vector, more []span, values int, h *habit) bool {
+// build reports whether the values of v and of more repeat enough to be worth
+// indexes into c's dictionary. It gives up early on those that do not.
+func (d *dictionary) build(c *openChunk, v *column.Vector, more []span, values int, h *habit) bool {
 	d.values.Reset()
 	d.values.Leaf, d.keys, d.indexes = v.Leaf, d.keys[:0], slices.Grow(d.indexes[:0], values)
 	d.resize(max(firstSlots, 1<<bits.Len(uint(4*min(h.distinct, values)))))
+	c.catchUp()
+	_, entries := c.dictionary(len(c.pages))
+	d.shared, d.firstEntry, d.highestShared = &c.valueSet, int32(entries), -1
 
 	// Integers have deltas to fall back on, which are better than a large dictionary.
 	if d.quarters = 1; v.Leaf.HoldsBytes || floating(v.Leaf) {
@@ -160,42 +148,51 @@ func (d *dictionary) renumber(c *chunk, indexes []int32) bool {
 	return true
 }
 
-// intern replaces each of picks, the index of a value in v, with its index in d.
+// intern replaces each of picks, the index of a value in v, with its index in the chunk's
+// dictionary. It reports false if two values have one key.
 func (d *dictionary) intern(v *column.Vector, picks []int32) bool {
-	if !v.Leaf.HoldsBytes {
-		for at, i := range picks {
-			k := key{low: uint64(v.Numbers[i])}
-			slot := d.find(k)
-			if picks[at] = *slot - 1; *slot == 0 {
-				picks[at], d.values.Numbers = d.insert(slot, k), append(d.values.Numbers, v.Numbers[i])
+	keys, found := d.pickedKeys[:len(picks)], d.found[:len(picks)]
+	anyLong := keysOf(keys, v, picks)
+
+	// After a chunk's first pages, most columns have only shared values.
+	hasShared, lacks := len(d.shared.keys) > 0, true
+	if hasShared {
+		var highest int32
+		highest, lacks = d.shared.lookUp(found, keys)
+		d.highestShared = max(d.highestShared, highest)
+	}
+	if lacks {
+		for at, k := range keys {
+			if !hasShared || found[at] < 0 {
+				found[at] = d.firstEntry + d.valueSet.intern(v, picks[at], k)
 			}
 		}
-		return true
 	}
-	v.Bytes = slices.Grow(v.Bytes, column.Stride)
-	data, offsets := v.Bytes[:cap(v.Bytes)], v.Offsets
-	for at, i := range picks {
-		var k key
-		start, end := offsets[i], offsets[i+1]
-		size := end - start
-		if size <= maxInlineBytes {
-			b, mask := data[start:start+column.Stride], inlineMasks[size]
-			k = key{le.Uint64(b) & mask.low, le.Uint64(b[8:])&mask.high | uint64(size)<<56}
-		} else {
-			k = key{maphash.Bytes(d.seed, data[start:end]), 1 << 63}
+	if anyLong {
+		for at, k := range keys {
+			if set, index := d.locate(found[at]); k.high == longKey && !set.holds(index, v.At(int(picks[at]))) {
+				return false
+			}
 		}
-		slot := d.find(k)
-		index := *slot - 1
-		if index < 0 {
-			index = d.insert(slot, k)
-			d.values.Bytes = append(d.values.Bytes, data[start:end]...)
-			d.values.Offsets = append(d.values.Offsets, uint32(len(d.values.Bytes)))
-		} else if size > maxInlineBytes && !bytes.Equal(d.values.At(int(index)), data[start:end]) {
-			return false // two values with one hash
-		}
-		picks[at] = index
 	}
+	copy(picks, found)
 	return true
+}
+
+// locate returns where the value is that has an index in the chunk's dictionary.
+func (d *dictionary) locate(index int32) (*valueSet, int32) {
+	if index < d.firstEntry {
+		return d.shared, index
+	}
+	return &d.valueSet, index - d.firstEntry
+}
+
+// highest returns the highest of the indexes.
+func (d *dictionary) highest() int32 {
+	if len(d.keys) == 0 {
+		return d.highestShared
+	}
+	return d.firstEntry + int32(len(d.keys)) - 1
 }
 
 // expandedBytes returns the Size of a Vector that has the values, and no levels.
@@ -203,45 +200,20 @@ func (d *dictionary) expandedBytes() int {
 	if !d.values.Leaf.HoldsBytes {
 		return 8*len(d.indexes) + 4
 	}
-	size, offsets := 4*len(d.indexes)+4, d.values.Offsets
-	for _, i := range d.indexes {
-		size += int(offsets[i+1] - offsets[i])
+	size := 4*len(d.indexes) + 4
+	for _, index := range d.indexes {
+		set, i := d.locate(index)
+		size += int(set.values.Offsets[i+1] - set.values.Offsets[i])
 	}
 	return size
 }
 
 // nans returns how many of the values are not numbers.
 func (d *dictionary) nans() (n int64) {
-	for _, i := range d.indexes {
-		if isNaN(d.values.Numbers[i]) {
+	for _, index := range d.indexes {
+		if set, i := d.locate(index); isNaN(set.values.Numbers[i]) {
 			n++
 		}
 	}
 	return n
-}
-
-// find returns k's slot, or the empty one where it belongs.
-func (d *dictionary) find(k key) *int32 {
-	high, low := bits.Mul64(k.low^d.salt.low, k.high^d.salt.high)
-	for at := high ^ low; ; at++ {
-		if slot := &d.slots[at&uint64(len(d.slots)-1)]; *slot == 0 || d.keys[*slot-1] == k {
-			return slot
-		}
-	}
-}
-
-func (d *dictionary) insert(slot *int32, k key) (index int32) {
-	d.keys = append(d.keys, k)
-	if *slot = int32(len(d.keys)); 4*len(d.keys) > len(d.slots) {
-		d.resize(8 * len(d.slots))
-	}
-	return int32(len(d.keys) - 1)
-}
-
-func (d *dictionary) resize(slots int) {
-	d.slots = slices.Grow(d.slots[:0], slots)[:slots]
-	clear(d.slots)
-	for i, k := range d.keys {
-		*d.find(k) = int32(i + 1)
-	}
 }

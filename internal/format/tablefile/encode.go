@@ -32,9 +32,7 @@ var (
 type encoder struct {
 	compressor
 	dictionary dictionary
-	added      column.Vector // to the chunk's dictionary
 	gathered   column.Vector // see borrow
-	renumbered []int32
 	int32s     []int32
 	page       []byte
 	scratch    []byte
@@ -43,7 +41,7 @@ type encoder struct {
 }
 
 var encoders = sync.Pool{New: func() any {
-	return &encoder{compressor: newCompressor(), dictionary: newDictionary(), added: column.Vector{Offsets: []uint32{0}}, gathered: column.Vector{Offsets: []uint32{0}}}
+	return &encoder{compressor: newCompressor(), dictionary: newDictionary(), gathered: column.Vector{Offsets: []uint32{0}}}
 }}
 
 // A habit is what one column's last page showed about it, which spares the next
@@ -77,23 +75,22 @@ func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *hab
 		values += s.values()
 	}
 	tried := values >= minEncodedValues && physicalType(v.Leaf) != format.Boolean && !h.unique && !h.repeats
-	indexed := tried && e.dictionary.build(v, more, values, h)
+	indexed := tried && e.dictionary.build(c, v, more, values, h)
 	if tried && !indexed && values >= minTellingValues {
 		h.unique = true
 	}
-	if indexed && (e.dictionary.isLarge() || c.wouldRepeat(&e.dictionary.values)) {
+	if indexed && (e.dictionary.isLarge() || c.wouldRepeat(&e.dictionary.valueSet)) {
 		indexed = false
 		h.repeats = true
 	}
 
 	var s summary
 	var sizes pageSizes
-	var highestIndex int32
 	verdict := &h.values
 	if indexed {
 		verdict = &h.indexes
-		s, memory = e.summarizeIndexed(v, values, len(more) > 0)
-		sizes, highestIndex = e.addStretch(c, &h.dictionary, len(r.chunks))
+		s, memory = e.summarizeIndexed(c, v, values, len(more) > 0)
+		sizes = e.addStretch(c, &h.dictionary, len(r.chunks))
 	} else {
 		for _, s := range more {
 			s.appendValues(v)
@@ -108,7 +105,7 @@ func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *hab
 	header := pageHeader{entries: len(v.Def), encoding: format.RLEDictionary, continues: v.Leaf.Lo == partitionLeaf && len(c.pages) > 0}
 	var text []byte
 	if indexed {
-		e.appendIndexes(highestIndex)
+		e.appendIndexes()
 	} else {
 		header.encoding, text = e.appendValues(v)
 	}
@@ -135,10 +132,15 @@ func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *hab
 
 // summarizeIndexed describes the page that e.dictionary was built for. v has its
 // levels, but not the values of its spans.
-func (e *encoder) summarizeIndexed(v *column.Vector, values int, hasSpans bool) (s summary, memory int) {
+func (e *encoder) summarizeIndexed(c *openChunk, v *column.Vector, values int, hasSpans bool) (s summary, memory int) {
 	d := &e.dictionary
-	s = summarize(len(v.Def), values, &d.values)
-	if s.nans > 0 {
+	// The chunk's bounds have all shared values already.
+	s = c.summary
+	if len(d.keys) > 0 {
+		s = summarize(len(v.Def), values, &d.values)
+	}
+	s.entries, s.values = int64(len(v.Def)), int64(values)
+	if s.nans > 0 || c.nans > 0 {
 		s.nans = d.nans()
 	}
 	if hasSpans {
@@ -147,23 +149,23 @@ func (e *encoder) summarizeIndexed(v *column.Vector, values int, hasSpans bool) 
 	return s, v.Size()
 }
 
-// addStretch appends to e.group those of e.dictionary's values that the chunk does not share.
-func (e *encoder) addStretch(c *openChunk, last *verdict, chunks int) (sizes pageSizes, highestIndex int32) {
-	_, firstEntry := c.dictionary(len(c.pages))
-	added, highestIndex := e.renumber(c, firstEntry)
-	if added.Values() == 0 {
-		return pageSizes{}, highestIndex
+// addStretch appends to e.group the values that e.dictionary adds to the chunk's.
+func (e *encoder) addStretch(c *openChunk, last *verdict, chunks int) pageSizes {
+	d := &e.dictionary
+	c.use(d.highestShared)
+	if len(d.keys) == 0 {
+		return pageSizes{}
 	}
-	e.page = appendPlain(e.page[:0], added)
-	e.compressed = e.appendFrame(e.compressed[:0], nil, e.page, added.Values(), last)
+	e.page = appendPlain(e.page[:0], &d.values)
+	e.compressed = e.appendFrame(e.compressed[:0], nil, e.page, len(d.keys), last)
 	e.group = append(e.group, e.compressed...)
 	c.dictionaryBytes += len(e.page)
-	c.offer(added, e.compressed, chunks)
-	return pageSizes{stretchBytes: int32(len(e.compressed)), stretchEntries: int32(added.Values())}, highestIndex
+	c.offer(&d.valueSet, e.compressed, chunks)
+	return pageSizes{stretchBytes: int32(len(e.compressed)), stretchEntries: int32(len(d.keys))}
 }
 
-func (e *encoder) appendIndexes(highest int32) {
-	codec := rle.Encoding{BitWidth: bits.Len32(uint32(highest))}
+func (e *encoder) appendIndexes() {
+	codec := rle.Encoding{BitWidth: bits.Len32(uint32(e.dictionary.highest()))}
 	e.scratch = must(codec.EncodeInt32(e.scratch, e.dictionary.indexes))
 	e.page = append(append(e.page, byte(codec.BitWidth)), e.scratch...)
 }

@@ -1,9 +1,6 @@
 package tablefile
 
-import (
-	"hash/maphash"
-	"math/bits"
-)
+import "math/bits"
 
 // A hashSet remembers values by their hashes. It takes a fraction of the time of a
 // Go map, which hashes them again and grows in small steps: see journal/placed-sum.md.
@@ -12,10 +9,7 @@ type hashSet struct {
 	count int
 }
 
-// hashSeed is secret, so that producers cannot make values collide.
-var hashSeed = maphash.MakeSeed()
-
-func hashOf(value []byte) uint64 { return max(maphash.Bytes(hashSeed, value), 1) }
+func hashOf(k key) uint64 { return max(k.hash(), 1) }
 
 // reserve makes room for n more values.
 func (s *hashSet) reserve(n int) {
@@ -32,13 +26,13 @@ func (s *hashSet) reserve(n int) {
 }
 
 // add needs room that was reserved.
-func (s *hashSet) add(value []byte) {
-	hash := hashOf(value)
+func (s *hashSet) add(k key) {
+	hash := hashOf(k)
 	*s.slotOf(hash) = hash
 	s.count++
 }
 
-func (s *hashSet) has(value []byte) bool { return s.count > 0 && *s.slotOf(hashOf(value)) != 0 }
+func (s *hashSet) has(k key) bool { return s.count > 0 && *s.slotOf(hashOf(k)) != 0 }
 
 // slotOf returns the slot that has a hash, or the empty one where it belongs.
 func (s *hashSet) slotOf(hash uint64) *uint64 {

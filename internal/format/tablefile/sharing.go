@@ -1,6 +1,7 @@
 package tablefile
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -21,127 +22,65 @@ const (
 // Invariant: value i here has index i in the dictionary.
 type sharing struct {
 	frames []byte
-	values column.Vector
+	valueSet
+	placed int  // of its keys; a file of one page group never needs their slots
 	closed bool // a stretch was left out, so all later ones must be
-
-	// These index the first looked values. A file of one page group never needs them.
-	numbers map[int64]int32
-	texts   map[string]int32
-	looked  int32
 
 	// The strings in the other stretches.
 	unshared hashSet
 }
 
-// catchUp indexes the values that were shared since the last call.
+// catchUp gives slots to the values that were shared since the last call.
 func (s *sharing) catchUp() {
-	if s.numbers == nil {
-		s.numbers, s.texts = map[int64]int32{}, map[string]int32{}
-	}
-	for ; int(s.looked) < s.values.Values(); s.looked++ {
-		if s.values.Leaf.HoldsBytes {
-			s.texts[string(s.values.At(int(s.looked)))] = s.looked
-		} else {
-			s.numbers[s.values.Numbers[s.looked]] = s.looked
-		}
-	}
-}
-
-// find returns the index of v's i'th value, if it is shared.
-func (s *sharing) find(v *column.Vector, i int) (index int32, ok bool) {
-	if v.Leaf.HoldsBytes {
-		index, ok = s.texts[string(v.At(i))]
+	if 4*len(s.keys) > len(s.slots) {
+		s.resize(1 << bits.Len(uint(8*len(s.keys))))
 	} else {
-		index, ok = s.numbers[v.Numbers[i]]
+		s.place(s.placed)
 	}
-	return index, ok
+	s.placed = len(s.keys)
 }
 
 // offer shares a new stretch if there is room. The row group has the given number of chunks.
-func (s *sharing) offer(values *column.Vector, frame []byte, chunks int) {
+func (s *sharing) offer(added *valueSet, frame []byte, chunks int) {
 	scale := (chunks + maxSharedChunks - 1) / maxSharedChunks
-	tooLarge := len(s.frames)+len(frame) > maxSharedBytes/scale || s.values.Size()+values.Size() > maxSharedPlainBytes/scale
+	tooLarge := len(s.frames)+len(frame) > maxSharedBytes/scale || s.values.Size()+added.values.Size() > maxSharedPlainBytes/scale
 	if s.closed || tooLarge {
 		s.closed = true
-		s.noteUnshared(values)
+		s.noteUnshared(added)
 		return
 	}
 	if s.values.Leaf == nil {
-		s.values = column.Vector{Leaf: values.Leaf, Offsets: []uint32{0}}
+		s.values = column.Vector{Leaf: added.values.Leaf, Offsets: []uint32{0}}
 	}
-	s.values.AppendValues(values, 0, values.Values())
+	s.values.AppendValues(&added.values, 0, len(added.keys))
+	s.keys = append(s.keys, added.keys...)
 	s.frames = append(s.frames, frame...)
 }
 
-func (s *sharing) noteUnshared(values *column.Vector) {
+func (s *sharing) noteUnshared(added *valueSet) {
 	// No engine reads shapes.
-	if physicalType(values.Leaf) != format.ByteArray || values.Leaf.Lo == shapeLeaf {
+	if leaf := added.values.Leaf; physicalType(leaf) != format.ByteArray || leaf.Lo == shapeLeaf {
 		return
 	}
-	s.unshared.reserve(values.Values())
-	for i := range values.Values() {
-		s.unshared.add(values.At(i))
+	s.unshared.reserve(len(added.keys))
+	for _, k := range added.keys {
+		s.unshared.add(k)
 	}
 }
 
-// wouldRepeat reports whether a page with these values would add a string that the
-// dictionary has already. It must then do without: asked for a categorical column,
-// Arrow drops such repeats from the dictionary, and takes the indexes for other values.
-func (s *sharing) wouldRepeat(values *column.Vector) bool {
-	if s.unshared.count == 0 {
-		return false
-	}
-	for i := range values.Values() {
-		if s.unshared.has(values.At(i)) {
-			return true
-		}
-	}
-	return false
+// wouldRepeat reports whether a page would add a string that the dictionary has
+// already. It must then do without: asked for a categorical column, Arrow drops
+// such repeats from the dictionary, and takes the indexes for other values.
+func (s *sharing) wouldRepeat(added *valueSet) bool {
+	return s.unshared.count > 0 && slices.ContainsFunc(added.keys, s.unshared.has)
 }
 
-// renumber turns the indexes of e.dictionary, which is one page's, into those of the
-// chunk's, whose next entry is firstEntry. It returns the values that the page adds,
-// and the highest index that it uses.
-func (e *encoder) renumber(c *openChunk, firstEntry int) (added *column.Vector, highest int32) {
-	d := &e.dictionary
-	distinct := d.values.Values()
-	if len(c.frames) == 0 {
-		if firstEntry > 0 {
-			for at := range d.indexes {
-				d.indexes[at] += int32(firstEntry)
-			}
-		}
-		return &d.values, int32(firstEntry + distinct - 1)
-	}
-
-	c.catchUp()
-	renumbered := slices.Grow(e.renumbered[:0], distinct)[:distinct]
-	picks := e.int32s[:0]
-	highestShared := int32(-1)
-	for i := range renumbered {
-		index, ok := c.find(&d.values, i)
-		if ok {
-			highestShared = max(highestShared, index)
-		} else {
-			index = int32(firstEntry + len(picks))
-			picks = append(picks, int32(i))
-		}
-		renumbered[i] = index
-		highest = max(highest, index)
-	}
-	for at, i := range d.indexes {
-		d.indexes[at] = renumbered[i]
-	}
-	e.renumbered, e.int32s = renumbered, picks
-
-	// Only the stretches that another page uses are copied to the appendix.
+// use notes that a page uses the shared values up to an index. Only the stretches
+// that another page uses are copied to the appendix.
+func (c *openChunk) use(highestShared int32) {
 	for place := 1; c.sharedEntries <= int(highestShared); place++ {
 		if bytes, entries := c.dictionary(place); entries > c.sharedEntries {
 			c.shared.Length, c.sharedEntries = bytes, entries
 		}
 	}
-	e.added.Reset()
-	e.added.Leaf = d.values.Leaf
-	e.added.AppendPicked(&d.values, picks)
-	return &e.added, highest
 }
