@@ -25,6 +25,9 @@ const (
 	// not kept. See journal/encoding-twice.md.
 	lightGainPercent = 30
 
+	// lightSearchPercent of a light file's page is what zstd's search must save besides.
+	lightSearchPercent = 20
+
 	// minGainBytes is what a page must save to repay a table for writer and reader.
 	minGainBytes = 512
 )
@@ -124,12 +127,19 @@ func (c *compressor) appendMatched(dst, head, body []byte) []byte {
 	return c.zstd.EncodeAll(body, dst)
 }
 
+// searchGains reports whether zstd's search repays its time, given what it and the next best method make of a sample.
+func (c *compressor) searchGains(plainBytes, otherBytes, zstdBytes, percent int) bool {
+	saved := otherBytes - zstdBytes
+	// That time goes by the bytes that are searched.
+	return 100*saved > percent*otherBytes && (!c.light || 100*saved > lightSearchPercent*plainBytes)
+}
+
 // judge returns the cheapest method that comes near to what zstd made of sample.
 func (c *compressor) judge(sample []byte, zstdBytes, pageBytes int) method {
 	if 100*zstdBytes > (100-c.gainPercent())*len(sample) || (len(sample)-zstdBytes)*pageBytes < minGainBytes*len(sample) {
 		return stored
 	}
-	if coded, _, err := huff0.Compress4X(sample, &c.huffman); err != nil || 100*zstdBytes < (100-matchGainPercent)*len(coded) {
+	if coded, _, err := huff0.Compress4X(sample, &c.huffman); err != nil || c.searchGains(len(sample), len(coded), zstdBytes, matchGainPercent) {
 		return matched
 	}
 	return entropyCoded

@@ -66,7 +66,7 @@ func (c *compressor) searchPays(text []byte, offsets []uint32, h *habit) bool {
 	if h.repeats && !c.light {
 		gainPercent = repeatingGainPercent
 	}
-	return 100*len(c.sample) < (100-gainPercent)*repeatedBytes
+	return c.searchGains(len(trial), repeatedBytes, len(c.sample), gainPercent)
 }
 
 // dropVainCode leaves literals as they are from now on, if coding the last ones gained too little.
