@@ -38,6 +38,7 @@ type compressor struct {
 	zstd                 *zstd.Encoder
 	huffman              huff0.Scratch
 	codes                huff0.Scratch
+	pairs                *pairTable
 	finder               repeatFinder
 	sequences            sequenceWriter
 	sample, joined, head []byte
@@ -49,6 +50,7 @@ func newCompressor() compressor {
 		// stored at twice their size.
 		zstd: must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
 			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(true), zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(true))),
+		pairs:   new(pairTable),
 		huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -37,6 +38,35 @@ func TestZstdReadsPagesThatShareACode(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Equally likely symbols get the longest bits that can be paired, or one more. A later page has one that the code lacks.
+func TestPairsOfSymbolsAreCodedAsSingleOnesAre(t *testing.T) {
+	random, pairs := rand.New(rand.NewPCG(1, 0)), new(pairTable)
+	for symbols := 2; symbols <= 130; symbols++ {
+		block := make([]byte, 40_000+random.IntN(8))
+		for i := range block {
+			block[i] = byte(3 * random.IntN(symbols))
+		}
+		var c code
+		if !c.fit(block, new(huff0.Scratch)) {
+			t.Fatalf("no code for %d symbols", symbols)
+		}
+		single, paired := make([]byte, 2*len(block)), make([]byte, 2*len(block))
+		single = single[:c.encode(single, block, pairs)]
+		pairs.fill(&c, len(block))
+		if isFilled := len(pairs.symbols) > 0; symbols <= 32 && !isFilled || symbols > 64 && isFilled {
+			t.Errorf("with %d symbols, filled is %t", symbols, isFilled)
+		}
+		if !bytes.Equal(paired[:c.encode(paired, block, pairs)], single) {
+			t.Errorf("%d symbols are coded otherwise in pairs", symbols)
+		}
+		block[random.IntN(len(block))] = 254
+		if n := c.encode(paired, block, pairs); n >= 0 {
+			t.Errorf("a symbol that is not among the %d was coded", symbols)
+		}
+		pairs.clear()
+	}
 }
 
 func TestThriftReadsPageHeaders(t *testing.T) {

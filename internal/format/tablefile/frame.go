@@ -96,21 +96,21 @@ func (c *compressor) appendCodedLiterals(dst, literals []byte, code *code) (_ []
 		return dst, false
 	}
 	if code.description != nil && !code.wasteful(literals) {
-		dst, coded = code.appendSection(dst, literals)
+		dst, coded = code.appendSection(dst, literals, c.pairs)
 	}
 	if !coded && code.fit(literals, &c.codes) {
-		dst, coded = code.appendSection(dst, literals)
+		dst, coded = code.appendSection(dst, literals, c.pairs)
 	}
 	return dst, coded
 }
 
 // appendSection reports false, having appended nothing, unless c suits the literals and shrinks them.
-func (c *code) appendSection(dst, literals []byte) (_ []byte, ok bool) {
+func (c *code) appendSection(dst, literals []byte, pairs *pairTable) (_ []byte, ok bool) {
 	// The header is that of four streams, with sizes of 18 bits.
 	const fourStreams, headerBytes = 2 | 3<<2, 5
 	start := len(dst)
 	dst = append(append(dst, make([]byte, headerBytes)...), c.description...)
-	dst, ok = c.appendStreams(dst, literals)
+	dst, ok = c.appendStreams(dst, literals, pairs)
 	coded := len(dst) - start - headerBytes
 	if !ok || headerBytes+coded+1 >= len(literals) {
 		return dst[:start], false

@@ -83,11 +83,13 @@ const streamsOverhead = 3*2 + 4
 
 // appendStreams appends block as four streams. It reports false if c lacks one
 // of its symbols or no longer suits it.
-func (c *code) appendStreams(dst, block []byte) (_ []byte, ok bool) {
+func (c *code) appendStreams(dst, block []byte, pairs *pairTable) (_ []byte, ok bool) {
 	start, quarter := len(dst), (len(block)+3)/4
 	dst = append(slices.Grow(dst, len(block)*maxCodeBits/8+streamsOverhead+16), 0, 0, 0, 0, 0, 0)
+	pairs.fill(c, len(block))
+	defer pairs.clear()
 	for i := range 4 {
-		n := c.encode(dst[len(dst):cap(dst)], block[i*quarter:min((i+1)*quarter, len(block))])
+		n := c.encode(dst[len(dst):cap(dst)], block[i*quarter:min((i+1)*quarter, len(block))], pairs)
 		if n < 0 {
 			return dst[:start], false
 		}
@@ -102,9 +104,21 @@ func (c *code) appendStreams(dst, block []byte) (_ []byte, ok bool) {
 //
 // Bits enter pending at the top. Shifting by, adding and merging whole entries
 // saves masking them: what that leaves in the other bits is never looked at.
-func (c *code) encode(out, in []byte) int {
+func (c *code) encode(out, in []byte, pairs *pairTable) int {
 	var pending, count, seen uint64
 	at := 0
+	for entries := &pairs.entries; len(in) >= 8; in = in[:len(in)-8] {
+		eight := in[len(in)-8:]
+		e3, e2, e1, e0 := entries[le.Uint16(eight[6:])], entries[le.Uint16(eight[4:])], entries[le.Uint16(eight[2:])], entries[le.Uint16(eight)]
+		sum := e3 + e2 + e1 + e0
+		if sum&(4*pairKnown) == 0 {
+			break // the table is empty, or c lacks a symbol
+		}
+		pending = (((pending>>(e3&63)|e3)>>(e2&63)|e2)>>(e1&63)|e1)>>(e0&63) | e0
+		count += sum
+		le.PutUint64(out[at:at+8], pending>>(-count&63))
+		at, count = at+int(count&63>>3), count&7
+	}
 	for ; len(in) >= 4; in = in[:len(in)-4] {
 		four := in[len(in)-4:]
 		e3, e2, e1, e0 := c.entries[four[3]], c.entries[four[2]], c.entries[four[1]], c.entries[four[0]]
@@ -123,4 +137,52 @@ func (c *code) encode(out, in []byte) int {
 		return -1
 	}
 	return at + int(count&63+7)/8
+}
+
+// A pairTable has the entry of each two symbols of a small code, as that of hexadecimal ids, so
+// that they are coded in half the steps. Invariant: it is all zeros but between fill and clear.
+type pairTable struct {
+	entries [1 << 16]uint64
+	symbols []uint8
+}
+
+const (
+	// pairKnown is in every entry that is filled. Four lengths add up to less, so four of these show in one bit.
+	pairKnown = 1 << 6
+	// maxPairedBits keeps eight symbols, and the seven bits left over, above an entry's length and pairKnown.
+	maxPairedBits = (64 - 7 - 7) / 8
+	// bytesPerPair must be coded to repay making an entry.
+	bytesPerPair = 8
+)
+
+// fill leaves p empty unless c is small beside a block of so many bytes.
+func (p *pairTable) fill(c *code, blockBytes int) {
+	symbols := p.symbols
+	for symbol, entry := range c.entries[:] {
+		if entry == lacking {
+			continue
+		}
+		symbols = append(symbols, uint8(symbol))
+		if entry&63 > maxPairedBits || bytesPerPair*len(symbols)*len(symbols) > blockBytes {
+			return
+		}
+	}
+	p.symbols = symbols
+	for _, second := range symbols {
+		length := c.entries[second] & 63
+		bits := c.entries[second] - length
+		for _, first := range symbols {
+			entry := c.entries[first]
+			p.entries[int(second)<<8|int(first)] = (bits>>(entry&63) | entry) + length + pairKnown
+		}
+	}
+}
+
+func (p *pairTable) clear() {
+	for _, second := range p.symbols {
+		for _, first := range p.symbols {
+			p.entries[int(second)<<8|int(first)] = 0
+		}
+	}
+	p.symbols = p.symbols[:0]
 }
