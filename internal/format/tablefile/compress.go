@@ -10,7 +10,7 @@ import (
 // Searching those for matches is the slowest part of zstd and gains nothing.
 // So a page is sampled, and unless matches pay it is written as a zstd frame
 // of literals alone (RFC 8878), which any reader takes and which is also
-// several times faster to read.
+// several times faster to read. Large pages of strings have a third way: see text.go.
 const (
 	sampleBytes = 2 << 10
 	// minSampledBytes is the size below which sampling costs more than it saves.

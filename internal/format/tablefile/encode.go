@@ -82,6 +82,7 @@ func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *hab
 	if indexed && (e.dictionary.isLarge() || c.wouldRepeat(&e.dictionary.valueSet)) {
 		indexed = false
 		h.repeats = true
+		h.text = verdict{} // it may be against matches
 	}
 
 	var s summary
