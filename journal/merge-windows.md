@@ -11,7 +11,7 @@ were half their size, and runs of clusters keep events so briefly that a merge h
 | Option | Verdict |
 |---|---|
 | Smaller page groups in folded files | Argued. Groups of 200 KB cost a fold 44% more ([compactor-cpu](set-aside/compactor-cpu.md)), and every fold would pay for what only large merges need |
-| Merge a column at a time | Argued. Each input is decoded once in little memory, so it is the better design. But page groups are cut, shared and read back with all their columns, and all of that would have to change |
+| Merge a column at a time | Argued. Each input is decoded once in little memory, so it is the better design. But page groups are cut, shared and read back with all their columns, and all of that would have to change. [A later trial](matching-whole-values.md) gained 12 to 19% |
 | A larger window for all | Two merges must fit at once when a band is behind, and the largest leaves 99 MiB |
 | **Plan again with the memory that merges have left, and take it if that saves a quarter of the decoding** | Chosen (58e6e03d) |
 

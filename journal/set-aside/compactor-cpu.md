@@ -37,7 +37,7 @@ So every stage is at about twice its floor, but the last. That is system calls, 
 | That, with values' prefixes too | −0.3% | −7.1%; 1.4% fewer bytes |
 | **The first three and the last together** | **−0.3, −0.7 and −2.1%** | **−4.0, −8.1 and −3.9%** |
 
-[The first three](compactor-cpu-small.patch) are within the noise. [The last](compactor-cpu-repeats.patch) works, but takes 350 lines of hand-written zstd, in the only copy of every event, for 2% of a compactor. No engine has read its pages.
+[The first three](compactor-cpu-small.patch) are within the noise. [The last](compactor-cpu-repeats.patch) works, but takes 350 lines of hand-written zstd, in the only copy of every event, for 2% of a compactor. No engine has read its pages. [A faster form of it](../matching-whole-values.md) was later kept.
 
 **Wrong guesses.** That rendering waits for memory: it is as slow in the cache. That a stage's share of a profile is what removing it gains: hashing cells was 5%, and its cheap replacement left 1.
 That zstd's search was most of its cost: coding the literals and the sequences is as much, and stays.
