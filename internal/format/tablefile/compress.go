@@ -3,6 +3,8 @@ package tablefile
 import (
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/tarnhq/tarn/internal/format/column"
 )
 
 // Once a value is split into columns, and those into dictionaries and deltas,
@@ -39,6 +41,7 @@ type compressor struct {
 	huffman              huff0.Scratch
 	codes                huff0.Scratch
 	pairs                *pairTable
+	trial                column.Vector
 	finder               repeatFinder
 	sequences            sequenceWriter
 	sample, joined, head []byte
@@ -50,6 +53,7 @@ func newCompressor() compressor {
 		// stored at twice their size.
 		zstd: must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
 			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(true), zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(true))),
+		trial:   column.Vector{Leaf: &column.Node{HoldsBytes: true}, Offsets: []uint32{0}},
 		pairs:   new(pairTable),
 		huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone},
 	}
@@ -130,10 +134,10 @@ func (c *compressor) appendMatched(dst, head, body []byte) []byte {
 }
 
 // searchGains reports whether zstd's search repays its time, given what it and the next best method make of a sample.
-func (c *compressor) searchGains(plainBytes, otherBytes, zstdBytes, percent int) bool {
+func (c *compressor) searchGains(plainBytes, otherBytes, zstdBytes int) bool {
 	saved := otherBytes - zstdBytes
 	// That time goes by the bytes that are searched.
-	return 100*saved > percent*otherBytes && (!c.light || 100*saved > lightSearchPercent*plainBytes)
+	return 100*saved > matchGainPercent*otherBytes && (!c.light || 100*saved > lightSearchPercent*plainBytes)
 }
 
 // judge returns the cheapest method that comes near to what zstd made of sample.
@@ -141,7 +145,7 @@ func (c *compressor) judge(sample []byte, zstdBytes, pageBytes int) method {
 	if 100*zstdBytes > (100-c.gainPercent())*len(sample) || (len(sample)-zstdBytes)*pageBytes < minGainBytes*len(sample) {
 		return stored
 	}
-	if coded, _, err := huff0.Compress4X(sample, &c.huffman); err != nil || c.searchGains(len(sample), len(coded), zstdBytes, matchGainPercent) {
+	if coded, _, err := huff0.Compress4X(sample, &c.huffman); err != nil || c.searchGains(len(sample), len(coded), zstdBytes) {
 		return matched
 	}
 	return entropyCoded

@@ -79,7 +79,9 @@ func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *hab
 	if tried && !indexed && values >= minTellingValues {
 		h.unique = true
 	}
-	if indexed && (e.dictionary.isLarge() || c.wouldRepeat(&e.dictionary.valueSet)) {
+	// Values that are shared serve later pages too, however few times this one has them.
+	added := &e.dictionary.valueSet
+	if indexed && (e.dictionary.isLarge() && !c.hasRoom(added, 0, len(r.chunks)) || c.wouldRepeat(added)) {
 		indexed = false
 		h.repeats = true
 		h.text = verdict{} // it may be against matches

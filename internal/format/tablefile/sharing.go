@@ -40,11 +40,17 @@ func (s *sharing) catchUp() {
 	s.placed = len(s.keys)
 }
 
-// offer shares a new stretch if there is room. The row group has the given number of chunks.
-func (s *sharing) offer(added *valueSet, frame []byte, chunks int) {
+// hasRoom reports whether a stretch of these values, and so many stored bytes, would be shared.
+// The row group has the given number of chunks.
+func (s *sharing) hasRoom(added *valueSet, storedBytes, chunks int) bool {
 	scale := (chunks + maxSharedChunks - 1) / maxSharedChunks
-	tooLarge := len(s.frames)+len(frame) > maxSharedBytes/scale || s.values.Size()+added.values.Size() > maxSharedPlainBytes/scale
-	if s.closed || tooLarge {
+	tooLarge := len(s.frames)+storedBytes > maxSharedBytes/scale || s.values.Size()+added.values.Size() > maxSharedPlainBytes/scale
+	return !s.closed && !tooLarge
+}
+
+// offer shares a new stretch if there is room.
+func (s *sharing) offer(added *valueSet, frame []byte, chunks int) {
+	if !s.hasRoom(added, len(frame), chunks) {
 		s.closed = true
 		s.noteUnshared(added)
 		return

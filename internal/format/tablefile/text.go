@@ -2,14 +2,20 @@ package tablefile
 
 // How a page of strings is compressed: by zstd's search, by matching whole values, or without matches.
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
 
 const (
 	// trialBytes of a column are written both by zstd's search and by whole values.
 	trialBytes = 8 << 10
-	// repeatingGainPercent takes the place of matchGainPercent for values that are known to
-	// repeat, in a file that is kept. A trial misses the matches that lie far apart.
-	repeatingGainPercent = 10
+	trialParts = 4
+	// repeatLossPercent is how much smaller the search may make a trial, and still not be taken for a file that is kept.
+	repeatLossPercent = 5
+	// mostlyMatchesPercent of a trial is too little to compare, since tables are much of it. The search passes such text quickly.
+	mostlyMatchesPercent = 10
 	// lightRepeatPercent is how much smaller matching whole values must make a light file's page.
 	lightRepeatPercent = 20
 )
@@ -54,19 +60,36 @@ func (c *compressor) appendText(dst, head, text []byte, offsets []uint32, h *hab
 	return c.appendLiterals(dst, head, text, last.code)
 }
 
-// searchPays reports whether zstd finds enough more than whole values do in the first of a page's text.
+// searchPays reports whether zstd finds enough more than whole values do in a trial of a page's text.
 func (c *compressor) searchPays(text []byte, offsets []uint32, h *habit) bool {
-	values, _ := slices.BinarySearch(offsets, trialBytes)
-	trial := text[:offsets[values]]
-	c.sample = c.appendRepeats(c.sample[:0], trial, offsets[:values+1], h.text.code)
+	trial := c.takeTrial(text, offsets)
+	c.sample = c.appendRepeats(c.sample[:0], trial.Bytes, trial.Offsets, h.text.code)
 	repeatedBytes := len(c.sample)
-	c.sample = c.zstd.EncodeAll(trial, c.sample[:0])
+	c.sample = c.zstd.EncodeAll(trial.Bytes, c.sample[:0])
+	zstdBytes := len(c.sample)
 
-	gainPercent := matchGainPercent
-	if h.repeats && !c.light {
-		gainPercent = repeatingGainPercent
+	if 100*zstdBytes < mostlyMatchesPercent*len(trial.Bytes) {
+		return true
 	}
-	return c.searchGains(len(trial), repeatedBytes, len(c.sample), gainPercent)
+	if c.light {
+		return c.searchGains(len(trial.Bytes), repeatedBytes, zstdBytes)
+	}
+	// Where matches of any kind pay, a file that is kept gets the best.
+	matchesPay := h.repeats || c.judge(trial.Bytes, zstdBytes, len(text)) == matched
+	return matchesPay && 100*zstdBytes < (100-repeatLossPercent)*repeatedBytes
+}
+
+// takeTrial copies some values from each part of a page, since its first may be unlike the rest.
+func (c *compressor) takeTrial(text []byte, offsets []uint32) *column.Vector {
+	page := column.Vector{Bytes: text, Offsets: offsets}
+	c.trial.Reset()
+	for part := range trialParts {
+		start := uint32((len(text) - trialBytes/trialParts) * (2*part + 1) / (2 * trialParts))
+		from, _ := slices.BinarySearch(offsets, start+1)
+		to, _ := slices.BinarySearch(offsets, start+trialBytes/trialParts)
+		c.trial.AppendValues(&page, from-1, to)
+	}
+	return &c.trial
 }
 
 // dropVainCode leaves literals as they are from now on, if coding the last ones gained too little.
