@@ -3,7 +3,7 @@
 **Status:** stands.
 
 **Problem.** Of a compactor's 11.7 µs an event, encoding pages took 28%, decoding them 10%, and merges 24% with their share of both. The aim was a third off, with bytes kept, SQL and replay within 5%.
-**It is missed:** a merge takes about a quarter less, a fold a tenth less, and a compactor 11% less. Files are 1 to 7% smaller.
+**It is missed:** a merge takes 18% less, and a fold 9% less. Larkfield's merged files are 5% smaller.
 
 ## Where the time went
 
@@ -47,12 +47,23 @@ The first is [an earlier idea](set-aside/compactor-cpu.md), which gained 7% of a
 writes sequences from tables, and also replaces the large dictionaries. It is 500 lines of hand-written zstd, because the library takes no matches from its caller.
 A trial on 8 KiB still gives a column to the search where that gains enough. Every page is read back by the library's decoder, and is one frame with one checksum, since some readers take no more.
 
+**Independent testing found merged files up to three times as large,** and columns that PyIceberg no longer read as categorical. **Wrong guess:** that a page of mostly distinct strings has no use for a dictionary.
+Where events are large a page has few rows, and its 1,200 ids are all that later pages have. So values that can be shared keep their dictionary. Counters had grown by a fifth, and prose after some ids by half:
+the trial now takes four parts of a page, and a kept file gets the search if that gains 5%, or if little is left of the text. That gave back about a third of the gain in merges.
+
+| All together, with that | Before | After | Bytes an event |
+|---|---|---|---|
+| Fold, ns an event | 7,484, 5,327, 7,427 | 6,849, 4,708, 6,846 | 138.2 → 133.6 |
+| Merge of four | 3,152, 2,927, 3,554 | 2,537, 2,438, 2,936 | 128.0 → 121.2 |
+
+The figures that follow are from before that fix.
+
 **On real processes,** two clusters at once on four cores, with `json-only` at 37,500 events/s for 40 s: a compactor took 0.44, 0.44 and 0.43 cores before, and 0.38, 0.39 and 0.40 after. Tables had 118 bytes an event, and then 112.
 Every answer was right; one run of the new code was late in the stream. With Larkfield's 54 topics at 30,000 events/s there was **no gain that we could tell:** 0.50, 0.48 and 0.50 against 0.51, 0.43 and 0.49.
 At that rate small tables and upkeep are much of a compactor, and the new code happened to merge twice the bytes in two of those pairs.
 
 **What it costs.** On merged files of 80 folds and on folded ones, 28 queries took DuckDB 0.91 to 1.06 times as long, with a median of 0.99. One partition replays in 0.90 to 1.01 of the time, from 0.93 to 1.00 of the bytes.
-Folded `order_events` are 11% larger than they would be without the light file's rule. The topics of `BenchmarkTraffic`, with the first change alone, have the same bytes or up to 4% fewer, and gain no time: `busy_keys` merges 4 to 10% slower.
+Until it is merged, a column of short prose or paths can be half as large again, and `order_events` 11% larger in all. Five topics of `BenchmarkTraffic` have from 1% more bytes to 4% fewer, and gain little time: their folds take up to 5% longer.
 
 ## A column at a time
 
@@ -84,4 +95,4 @@ The first three are the floor of this format and this guard, as counted by the p
 **Merges were not what made tables late.** With the code before this entry, at 3 million events/s on 40 compactors, tables lagged by 9.3 s at most. At 3.75 and 4.5 million they reached 15 to 19 s, while compactors' machines were about 43% busy,
 and the slowest 1% of commits' drafts and folds' surveys took 3 s. So [the way that merges yield](short-of-processors.md) is unchanged.
 
-Tests: `TestZstdReadsRepeatsOfAnyLengthAndDistance`, `TestAPageOfRepeatsIsOneFrameWhateverItsHead`, `TestDuckDBReadsPagesWhoseMatchesAreWholeValues` and `TestPairsOfSymbolsAreCodedAsSingleOnesAre`.
+Tests: `TestZstdReadsRepeatsOfAnyLengthAndDistance`, `TestAPageOfRepeatsIsOneFrameWhateverItsHead`, `TestDuckDBReadsPagesWhoseMatchesAreWholeValues`, `TestValuesThatCanBeSharedKeepTheirDictionary`, `TestKeptTextIsAsSmallAsTheSearchMakesIt` and `TestPairsOfSymbolsAreCodedAsSingleOnesAre`.
