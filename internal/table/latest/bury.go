@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/format/eventkey"
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/damage"
@@ -48,7 +49,7 @@ func (v *view) floorAt(ctx context.Context, by rules, from *floor, root *index.R
 		return floor{}, err
 	}
 	f := floor{Moved: true, Root: encodeRoot(root), Left: leftOf(extents)}
-	b := &burial{view: v, rules: by, extents: extents, departed: map[keyHash]spot{}}
+	b := &burial{view: v, rules: by, extents: extents, departed: map[keyHash]spot{}, kinds: map[*eventkey.Kind]int64{}}
 	if from != nil {
 		f.Settled = slices.Clone(from.Settled)
 	}
@@ -64,6 +65,10 @@ func (v *view) floorAt(ctx context.Context, by rules, from *floor, root *index.R
 		}
 	}
 	f.Buried = erasure.NewSet(b.buried...)
+	f.Truncations = b.truncations
+	for kind, ms := range b.kinds {
+		f.Kinds = kinds(f.Kinds).with(index.KeyKind{Kind: *kind, LastMs: ms})
+	}
 	return f, err
 }
 
@@ -88,6 +93,10 @@ type burial struct {
 	isAhead    bool             // the later root may lack rows that are to be buried
 	departedMs int64            // the latest of those
 	buried     []erasure.Range
+
+	// A view that has no room has not seen these.
+	truncations []index.Truncation
+	kinds       map[*eventkey.Kind]int64 // the last commit time of each
 }
 
 func (b *burial) run(ctx context.Context, from *floor, root *index.Root) (err error) {
@@ -201,6 +210,9 @@ func (b *burial) depart(s sighting) {
 		b.departed[s.key] = s.spot
 	}
 	b.departedMs = max(b.departedMs, s.commitMs())
+	if s.kind != nil {
+		b.kinds[s.kind] = max(b.kinds[s.kind], s.commitMs())
+	}
 }
 
 // buryEarlier adds the rows that come before a departed event of their key, and forgets those events.
@@ -231,7 +243,8 @@ func (b *burial) buryEarlier(ctx context.Context) error {
 
 // scan shows visit each event of some files that has a key.
 func (b *burial) scan(ctx context.Context, files []*index.Node, visit func(sighting)) error {
-	_, err := b.view.scan(ctx, b.rules, files, visit)
+	found, err := b.view.scan(ctx, b.rules, files, visit)
+	b.truncations = withTruncations(b.truncations, found...)
 	return err
 }
 
@@ -241,16 +254,11 @@ func (v *view) scan(ctx context.Context, by rules, files []*index.Node, visit fu
 	for i, n := range files {
 		sources[i].Node = n
 	}
-	for batch, err := range v.batchesOf(ctx, sources, func(int32) record.Offset { return 0 }) {
+	for b, err := range v.batchesOf(ctx, v.errands, sources, func(int32) record.Offset { return 0 }) {
 		if err != nil {
 			return nil, err
 		}
-		weight := min(maxBatchBytes, sizeOf(batch))
-		if err := v.batches.Acquire(ctx, weight); err != nil {
-			return nil, err
-		}
-		sightings, found, err := v.sightAll(ctx, by, batch)
-		v.batches.Release(weight)
+		sightings, found, err := v.sightAll(ctx, by, b.pieces)
 		if err != nil {
 			return nil, err
 		}

@@ -60,6 +60,8 @@ type floor struct {
 	Lapsed string `json:"lapsed,omitempty"`
 }
 
+const maxFloorCopyBytes = 32 << 10
+
 // A floor's name begins with its term and its serial number, so a later one sorts after it.
 const (
 	rankFormat = "%016x-%016x-"
@@ -153,10 +155,16 @@ func (v *view) openFloor(ctx context.Context) error {
 	return err
 }
 
-// replaceLostFloor writes an empty one. It fails unless that is all that the lost one can have been.
+// replaceLostFloor writes it again from the topic's key. Without a copy there, it fails unless the lost one can only have been empty.
 func (v *view) replaceLostFloor(ctx context.Context, name string) error {
 	var f floor
-	if neverMoved := len(v.stored.Folded) > 0 && !v.stored.Moved; !neverMoved {
+	hasCopy := floorFormat.Unmarshal(v.stored.FloorCopy, &f) == nil
+	if !hasCopy {
+		f = floor{}
+	}
+	// A copy has no root, so it holds only if no row has left since.
+	neverMoved := len(v.stored.Folded) > 0 && !v.stored.Moved
+	if f.Lapsed == "" && (f.Moved || !hasCopy && !neverMoved) {
 		f.Lapsed = "its record of them was lost or damaged"
 	}
 	if err := v.publishFloor(ctx, name, f); err != nil {
@@ -183,8 +191,8 @@ func (v *view) publishFloor(ctx context.Context, after string, f floor) error {
 			return fmt.Errorf("the name of floor %s: %w", after, err)
 		}
 	}
-	f.Truncations = v.truncations()
-	f.Kinds = v.storedKinds()
+	f.Truncations = withTruncations(v.truncations(), f.Truncations...)
+	f.Kinds = kinds(f.Kinds).with(v.storedKinds()...)
 	if f.Overtaken == nil && v.floor != nil {
 		f.Overtaken = v.floor.Overtaken
 	}
@@ -195,11 +203,21 @@ func (v *view) publishFloor(ctx context.Context, after string, f floor) error {
 	}
 	next := *v.stored
 	next.Floor = f.name
+	next.FloorCopy = copyOf(f)
 	next.Moved = next.Moved || f.Moved
-	if err := v.publish(ctx, next, generation); err != nil {
+	if err := v.publish(ctx, next, v.served, generation); err != nil {
 		return err
 	}
 	v.floor = &f
+	return nil
+}
+
+// copyOf returns a floor for the topic's key. That is written at each commit, so it has neither a root nor a long list.
+func copyOf(f floor) []byte {
+	f.Root = nil
+	if data := floorFormat.Marshal(f); len(data) <= maxFloorCopyBytes {
+		return data
+	}
 	return nil
 }
 

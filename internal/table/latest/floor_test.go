@@ -205,6 +205,20 @@ func TestLoadsResumeByThemselvesAfterAllFloorsAreLost(t *testing.T) {
 	})
 }
 
+func TestLatestReturnsByItselfAfterAllItsObjectsAreLost(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		w.orphan()()
+		for _, object := range w.Store.Objects(index.ExtractFolder(w.x.ID)) {
+			w.Must(w.Store.Delete(w.t.Context(), object.Name))
+		}
+		w.start(w.Catalog, w.Store, 1<<20)
+		time.Sleep(time.Minute)
+		w.expect("the loss", "stays=1")
+		w.loseKey()
+		w.expect("a rebuild", "stays=1")
+	})
+}
+
 func TestATombstoneDoesNotLeaveBeforeLatestHasReadIt(t *testing.T) {
 	for name, remove := range map[string]func(*world){
 		"compaction": (*world).removeTombstones,
@@ -400,26 +414,41 @@ func TestARowThatExpiresTakesWithItARowThatWasDeletedLongBeforeInAnotherPartitio
 	})
 }
 
-func TestRowsLeaveWhileLatestIsTooLargeAndItThenSaysThatItCannotTell(t *testing.T) {
+func TestRowsLeaveWhileLatestIsTooLargeAndItReturnsWithoutThem(t *testing.T) {
 	play(t, 1, far+1, func(w *world) {
-		stop := w.start(w.Catalog, w.Store, 1<<20)
-		w.put(0, "deleted", 1)
-		w.produce(0)
-		w.expect("the start", "deleted=1")
-		stop()
+		w.compactWithoutRoom(func() { w.put(0, "deleted", 1) })
+		w.expect("more memory", "stays=1")
+	})
+}
 
-		stop = w.start(w.Catalog, w.Store, 1)
-		w.writeTo(far, "deleted", nil)
-		w.produce(0)
-		w.removeTombstones()
-		if w.hasTombstone() {
-			w.t.Error("compaction waits for a latest that is not kept up")
-		}
-		stop()
-		w.loseKey()
-		w.start(w.Catalog, w.Store, 1<<20)
+// An event that another has overtaken is found only by a view that has room.
+func TestCapturedRowsLeaveWhileLatestIsTooLargeAndItThenSaysThatItCannotTell(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		w.compactWithoutRoom(func() { w.writeTo(0, "deleted", []byte(`{"f0":1,"op":"c","source":{"table":"a"}}`)) })
 		w.expectFailure("could not read them")
 	})
+}
+
+// compactWithoutRoom has the tombstone of a row come and go in another partition while latest is refused, and then gives it room.
+func (w *world) compactWithoutRoom(writeRow func()) {
+	stop := w.start(w.Catalog, w.Store, 1<<20)
+	writeRow()
+	w.put(0, "stays", 1)
+	w.produce(0)
+	w.expectKeys("the start", "deleted", "stays")
+	stop()
+
+	stop = w.start(w.Catalog, w.Store, 1)
+	time.Sleep(time.Second)
+	w.writeTo(far, "deleted", nil)
+	w.produce(0)
+	w.removeTombstones()
+	if w.hasTombstone() {
+		w.t.Error("compaction waits for a latest that is not kept up")
+	}
+	stop()
+	w.loseKey()
+	w.start(w.Catalog, w.Store, 1<<20)
 }
 
 func TestLoadsFailIfAFileIsLostThatHadToBeReadAsItLeft(t *testing.T) {
@@ -452,6 +481,13 @@ func TestALostFloorIsWrittenAgainOrElseLoadsFail(t *testing.T) {
 		stop()
 		w.Must(w.Store.Put(w.t.Context(), index.FloorFolder(w.x.ID)+w.stored().Floor, []byte("?")))
 		w.eraseRow("stays", 1)
+		stop = w.start(w.Catalog, w.Store, 1<<20)
+		w.expect("the damage")
+
+		stop()
+		w.loseFloors()
+		w.Must(w.Store.Put(w.t.Context(), index.FloorFolder(w.x.ID)+w.stored().Floor, []byte("?")))
+		w.loseKey()
 		w.start(w.Catalog, w.Store, 1<<20)
 		w.expectFailure("lost or damaged")
 	})

@@ -61,9 +61,10 @@ func (k *Keeper) extents(ctx context.Context, root *index.Root) (map[int32]*exte
 	return extents, nil
 }
 
-// followTable drops the rows that have left the table, and notes that in next. It has
+// followTable drops the rows that have left the table, and notes that in the round. It has
 // the whole table read again if an earlier row may have become the last of its key.
-func (v *view) followTable(ctx context.Context, next *index.Latest) error {
+func (v *view) followTable(ctx context.Context, r *round) error {
+	next := &r.next
 	extents, err := v.extents(ctx, v.table.Root)
 	if err != nil {
 		return err
@@ -72,6 +73,7 @@ func (v *view) followTable(ctx context.Context, next *index.Latest) error {
 	if err != nil {
 		return err
 	}
+	r.left = leftOf(extents)
 	firsts, lost := map[int32]record.Offset{}, map[int32]int64{}
 	for id, e := range extents {
 		firsts[id] = e.first
@@ -79,7 +81,9 @@ func (v *view) followTable(ctx context.Context, next *index.Latest) error {
 			lost[id] = e.lost
 		}
 		end := v.keys.end(id)
-		outdated = outdated || end > e.first && (e.lost > next.Lost[id] || e.mayHideAnUpdate(end))
+		// Holes that were there before any row was read hide nothing, so a rebuild can go on after a restart.
+		hides := r.left.At(id) > next.Left.At(id) && e.mayHideAnUpdate(end)
+		outdated = outdated || end > e.first && (e.lost > next.Lost[id] || hides)
 	}
 	next.Lost = lost
 	if outdated {
@@ -88,6 +92,9 @@ func (v *view) followTable(ctx context.Context, next *index.Latest) error {
 		v.keys.kinds = v.storedKinds()
 		v.caughtUp.Store(nil)
 		next.Folded = nil // so that nobody is given it until it has caught up
+	}
+	if len(v.pieces) == 0 {
+		next.Left = r.left
 	}
 	v.keys.expire(firsts)
 	return nil

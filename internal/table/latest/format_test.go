@@ -34,3 +34,26 @@ func FuzzDecodeFloor(f *testing.F) {
 		}
 	})
 }
+
+var sampleStaleList = staleList{erasure.Set{{Partition: 1, First: 2, End: 5}}}
+
+func TestAStoredStaleListStaysReadable(t *testing.T) {
+	var got staleList
+	err := staleFormat.Unmarshal(golden.File(t, "stale.v1", staleFormat.Marshal(sampleStaleList)), &got)
+	if err != nil || !reflect.DeepEqual(got, sampleStaleList) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzDecodeStaleList(f *testing.F) {
+	f.Add(must(staleFormat.Open(staleFormat.Marshal(sampleStaleList))))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var got staleList
+		if staleFormat.Unmarshal(staleFormat.Seal(payload), &got) != nil {
+			return
+		}
+		if err := staleFormat.Unmarshal(staleFormat.Marshal(got), new(staleList)); err != nil {
+			t.Errorf("it decodes, but not after encoding: %v", err)
+		}
+	})
+}

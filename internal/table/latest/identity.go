@@ -150,6 +150,11 @@ func (v *view) dateKinds(ctx context.Context, p *piece) error {
 	if p.oldest != nil {
 		return nil
 	}
+	release, err := v.errands.reserve(ctx, costFactor*sizeOf(p))
+	if err != nil {
+		return err
+	}
+	defer release()
 	sightings, _, err := v.sight(ctx, v.rules, p)
 	p.data = nil
 	if err != nil {

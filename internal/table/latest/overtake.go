@@ -108,9 +108,9 @@ func (v *view) contendersIn(ctx context.Context, c contest) (map[keyHash][]conte
 		defer mu.Unlock()
 		contenders[s.key] = append(contenders[s.key], found)
 	}
-	for batch, err := range v.batchesOf(ctx, files, v.keys.first) {
+	for b, err := range v.batchesOf(ctx, v.errands, files, v.keys.first) {
 		if err == nil {
-			_, _, err = v.sightAll(ctx, by, batch)
+			_, _, err = v.sightAll(ctx, by, b.pieces)
 		}
 		if err != nil {
 			return nil, err

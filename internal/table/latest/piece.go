@@ -1,12 +1,11 @@
 package latest
 
-// Cutting the table's files into pieces and batches, and fetching them.
+// Cutting the table's files into pieces, and fetching them.
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -27,13 +26,8 @@ const (
 	extractBytes = 3 << 20
 	// A topic that would fill twice fewExtracts gets larger ones, up to maxScale times.
 	fewExtracts, maxScale = 8, 4
-
-	// A batch is in memory at once, with a sighting for each row.
-	maxBatchRows  = 1 << 20
-	maxBatchBytes = 32 << 20
-	maxBatchFiles = 64
-	// extractsAtOnce is how many make a batch.
-	extractsAtOnce = maxBatchRows / extractRows / maxScale
+	// So does one whose bytes would fill twice manyExtracts, up to maxByteScale times.
+	manyExtracts, maxByteScale = 512, 8
 )
 
 // A piece is an extract, or some page groups of a file of the table.
@@ -51,6 +45,7 @@ type piece struct {
 	starts  map[int32]record.Offset // offsets before these are no part of the piece
 	current int64                   // how many of its rows are their keys' last
 	passed  []spot                  // its other events that have a key, so that writing it again need not decode any
+	listed  int                     // how many of those a stale list has
 
 	captures bool  // its first row is one of Debezium's envelopes
 	oldest   kinds // of an extract's rows, each with its earliest commit time; nil until that is needed
@@ -64,6 +59,14 @@ func (v *view) pieceOf(e index.Extract, typing index.Typing) *piece {
 }
 
 func (p *piece) isExtract() bool { return p.extract.Name != "" }
+
+func (p *piece) currentBytes() int64 { return p.bytes * p.current / max(p.rows, 1) }
+
+// hasPartitions reports whether p has any but the first.
+func (p *piece) hasPartitions() bool {
+	isOfOther := func(run tablefile.Run) bool { return run.Partition > 0 }
+	return slices.ContainsFunc(p.groups, func(group int) bool { return slices.ContainsFunc(p.footer.Groups[group].Runs, isOfOther) })
+}
 
 // pass notes an event that is no current row.
 func (p *piece) pass(event spot) { p.passed = append(p.passed, event) }
@@ -88,13 +91,6 @@ func (p *piece) open(file []byte) (err error) {
 		p.data = append(p.data, p.footer.Groups[i].Of(file))
 	}
 	return nil
-}
-
-func sizeOf(pieces []*piece) (bytes int64) {
-	for _, p := range pieces {
-		bytes += max(p.bytes, p.rows*(maxBatchBytes/maxBatchRows))
-	}
-	return bytes
 }
 
 // A source is a file of the table.
@@ -147,48 +143,11 @@ func (v *view) files(ctx context.Context, wanted func(*index.Node) bool) ([]sour
 // A starter gives the offset from which a partition is to be read.
 type starter func(partition int32) record.Offset
 
-// batchesOf yields some files, in order.
-func (v *view) batchesOf(ctx context.Context, files []source, start starter) iter.Seq2[[]*piece, error] {
-	return func(yield func([]*piece, error) bool) {
-		for len(files) > 0 {
-			n := 0
-			for bytes := int64(0); n < min(len(files), maxBatchFiles) && bytes < maxBatchBytes; n++ {
-				bytes += files[n].Size
-			}
-			// The copy gets the files' bytes, which go with it.
-			if !v.yieldBatches(ctx, slices.Clone(files[:n]), start, yield) {
-				return
-			}
-			files = files[n:]
-		}
-	}
-}
-
-func (v *view) yieldBatches(ctx context.Context, files []source, start starter, yield func([]*piece, error) bool) (proceed bool) {
-	pieces, err := v.cut(ctx, files, start)
-	if err != nil {
-		yield(nil, err)
-		return false
-	}
-	for len(pieces) > 0 {
-		n := 1
-		for n < len(pieces) && sizeOf(pieces[:n+1]) <= v.batchBytes {
-			n++
-		}
-		batch := slices.Clone(pieces[:n])
-		pieces = slices.Delete(pieces, 0, n) // so that a batch's bytes go with it
-		if !yield(batch, nil) {
-			return false
-		}
-	}
-	return true
-}
-
-// cut returns the pieces of some files.
-func (v *view) cut(ctx context.Context, sources []source, start starter) (pieces []*piece, _ error) {
+// cut returns the pieces of some files. With readsWhole, those of small files come with their data.
+func (v *view) cut(ctx context.Context, sources []source, start starter, readsWhole bool) (pieces []*piece, _ error) {
 	reads, reading := errgroup.WithContext(ctx)
 	for i := range sources {
-		reads.Go(func() error { return sources[i].readFooter(reading, v.gatherer) })
+		reads.Go(func() error { return sources[i].readFooter(reading, v.gatherer, readsWhole) })
 	}
 	if err := reads.Wait(); err != nil {
 		return nil, err
@@ -199,13 +158,13 @@ func (v *view) cut(ctx context.Context, sources []source, start starter) (pieces
 	return pieces, nil
 }
 
-func (s *source) readFooter(ctx context.Context, gatherer *objstore.Gatherer) error {
+func (s *source) readFooter(ctx context.Context, gatherer *objstore.Gatherer, readsWhole bool) error {
 	if !s.HasObject() {
 		s.footer = tablefile.FooterOfHoles(s.FileRuns())
 		return nil
 	}
 	part := s.Footer
-	if s.Size <= extractBytes {
+	if readsWhole && s.Size <= extractBytes {
 		part = objstore.Range{Length: s.Footer.Offset + s.Footer.Length}
 	}
 	data, err := gatherer.Get(ctx, s.Object, part)

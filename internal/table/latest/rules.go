@@ -28,9 +28,12 @@ type rules struct {
 	readers     *readers
 	truncations []index.Truncation
 	overtaken   erasure.Set
+	stale       erasure.Set // while a draft is being read
 	// inspect, if set, is shown each event that has a key, from several goroutines.
 	inspect func(*tablefile.Event, sighting, *change.Reader)
 }
+
+func (r rules) isStale(row spot) bool { return r.stale.Has(row.partition(), row.offset) }
 
 func (r rules) isOvertaken(event spot) bool { return r.overtaken.Has(event.partition(), event.offset) }
 
@@ -156,14 +159,16 @@ func (r rules) truncates(e *tablefile.Event, reader *change.Reader) bool {
 // truncate makes some truncations the view's, and drops the rows that they have ended.
 func (v *view) truncate(ctx context.Context, all []index.Truncation) error {
 	v.rules.truncations = all
-	for extracts := range slices.Chunk(v.pieces, extractsAtOnce) {
-		sightings, _, err := v.sightAll(ctx, v.rules, extracts)
+	for b, err := range v.inBatches(ctx, v.errands, v.pieces) {
 		if err != nil {
 			return err
 		}
-		for i, p := range extracts {
-			p.data = nil
-			for _, s := range sightings[i] {
+		sightings, _, err := v.sightAll(ctx, v.rules, b.pieces)
+		if err != nil {
+			return err
+		}
+		for _, some := range sightings {
+			for _, s := range some {
 				if s.truncated {
 					v.keys.dropIf(s.key, func(row spot) bool { return row == s.spot })
 				}

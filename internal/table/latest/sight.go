@@ -39,11 +39,13 @@ func (v *view) takeIn(ctx context.Context, pieces []*piece) error {
 	last := pieces[len(pieces)-1]
 	v.keys.captures = v.keys.captures || slices.ContainsFunc(pieces, func(p *piece) bool { return p.captures })
 	var reorderingMs int64
-	if v.keys.captures && v.hasPartitions() {
+	hasPartitions := v.keys.hasOtherThan(0) || slices.ContainsFunc(pieces, (*piece).hasPartitions)
+	if v.keys.captures && hasPartitions {
 		reorderingMs = maxReordering.Milliseconds()
 	}
-	if !last.isExtract() {
-		err := v.recallTombstones(ctx, oldestOf(sightings)-reorderingMs)
+	// Within a partition no row comes after a later event.
+	if !last.isExtract() && hasPartitions {
+		err := v.recallTombstones(ctx, oldestOf(sightings)-reorderingMs, sightings)
 		if err == nil && reorderingMs > 0 {
 			err = v.findOvertaken(ctx, sightings)
 		}
@@ -56,7 +58,8 @@ func (v *view) takeIn(ctx context.Context, pieces []*piece) error {
 		v.keys.addSpans(p)
 		v.noteKinds(sightings[i])
 		for _, s := range sightings[i] {
-			if !s.truncated && !v.isBuried(s.spot) && !v.rules.isOvertaken(s.spot) && v.keys.see(s) {
+			isEnded := s.truncated || v.isBuried(s.spot) || v.rules.isOvertaken(s.spot) || v.rules.isStale(s.spot)
+			if !isEnded && v.keys.see(s) {
 				p.current++
 			} else {
 				p.pass(s.spot)
@@ -64,7 +67,7 @@ func (v *view) takeIn(ctx context.Context, pieces []*piece) error {
 		}
 	}
 	v.keys.forgetTombstones(last.unreadFromMs - tombstoneLife.Milliseconds() - reorderingMs)
-	return v.chargeKeys()
+	return nil
 }
 
 func oldestOf(sightings [][]sighting) (commitMs int64) {
@@ -78,7 +81,8 @@ func oldestOf(sightings [][]sighting) (commitMs int64) {
 }
 
 // recallTombstones reads again those from a time on, if any of them has been forgotten.
-func (v *view) recallTombstones(ctx context.Context, fromMs int64) error {
+// Once the compactor's room is full, it takes only those of the keys that are about to be seen.
+func (v *view) recallTombstones(ctx context.Context, fromMs int64, coming [][]sighting) error {
 	if v.keys.forgottenMs == 0 || fromMs > v.keys.forgottenMs {
 		return nil
 	}
@@ -89,22 +93,42 @@ func (v *view) recallTombstones(ctx context.Context, fromMs int64) error {
 	if err != nil {
 		return err
 	}
-	for batch, err := range v.batchesOf(ctx, files, v.keys.first) {
+	var needed map[keyHash]bool // nil while there is room
+	for b, err := range v.batchesOf(ctx, v.errands, files, v.keys.first) {
 		if err != nil {
 			return err
 		}
-		sightings, _, err := v.sightAll(ctx, v.rules, batch)
+		sightings, _, err := v.sightAll(ctx, v.rules, b.pieces)
 		if err != nil {
 			return err
 		}
-		for _, s := range slices.Concat(sightings...) {
-			if s.tombstone && s.commitMs() >= fromMs && s.offset < v.keys.end(s.partition()) && !v.rules.isOvertaken(s.spot) {
-				v.keys.see(s)
+		v.hold(int64(len(v.keys.current)), int64(len(v.keys.tombstones)))
+		if needed == nil && v.heldKeys.Load() >= v.keyRoom() {
+			needed = keysOf(coming)
+		}
+		for _, some := range sightings {
+			for _, s := range some {
+				wasSeen := s.offset < v.keys.end(s.partition()) && !v.rules.isOvertaken(s.spot)
+				if s.tombstone && s.commitMs() >= fromMs && wasSeen && (needed == nil || needed[s.key]) {
+					v.keys.see(s)
+				}
 			}
 		}
 	}
-	v.keys.forgottenMs = fromMs - 1
+	if needed == nil {
+		v.keys.forgottenMs = fromMs - 1
+	}
 	return nil
+}
+
+func keysOf(sightings [][]sighting) map[keyHash]bool {
+	keys := map[keyHash]bool{}
+	for _, some := range sightings {
+		for _, s := range some {
+			keys[s.key] = true
+		}
+	}
+	return keys
 }
 
 // sightAll returns the keyed events of each piece, and the truncations of them all.
@@ -166,16 +190,4 @@ func (v *view) sight(ctx context.Context, by rules, p *piece) (sightings []sight
 		return nil
 	})
 	return sightings, truncations, err
-}
-
-// chargeKeys refuses a topic only if it has more than an even share, so a large one cannot starve the others.
-func (v *view) chargeKeys() error {
-	count := int64(len(v.keys.current) + len(v.keys.tombstones))
-	held := v.heldKeys.Add(count - v.held)
-	v.held = count
-	room := v.MemoryBytes / bytesPerKey
-	if held > room && count > room/max(v.ownViews.Load(), 1) {
-		return fmt.Errorf("%w: a compactor has room for %d keys; raise its --memory-mib", errTooLarge, room)
-	}
-	return nil
 }

@@ -4,16 +4,14 @@ package latest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/column"
-	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -26,8 +24,10 @@ var (
 	errTooLarge = errors.New("it is too large")
 )
 
-// isLasting reports whether err is one that only an operator can end.
-func isLasting(err error) bool { return errors.Is(err, errTooLarge) || errors.Is(err, errCannotTell) }
+// isLasting reports whether err is one that trying again does not end.
+func isLasting(err error) bool {
+	return errors.Is(err, errNoRoom) || errors.Is(err, errTooLarge) || errors.Is(err, errCannotTell)
+}
 
 // A view is a Keeper's work on one topic. Only the goroutine that runs it touches more than nudges, stop, wanted and what is atomic.
 type view struct {
@@ -44,13 +44,22 @@ type view struct {
 	table    *index.Table     // as last read
 	revision catalog.Revision // at which it was
 	erasures []catalog.Item   // those of all topics at that revision, if this one's have changed
-	// stored is the topic's key. The rest is what that says, and what the batch under way has done to it.
-	stored *index.Latest
-	keys   *keys // nil until the extracts have been read
-	pieces []*piece
-	held   int64 // its part of Keeper.heldKeys
-	audits int
-	rules  rules // by which keys was read
+	// value is the topic's key. stored is its draft, if it has one, and served is then the rest of it.
+	value          []byte
+	stored, served *index.Latest
+	// These are what stored says, and what the step under way has done to it.
+	keys       *keys // nil until the extracts have been read
+	pieces     []*piece
+	staleLists []string
+	audits     int
+	rules      rules // by which keys was read
+
+	held           int64        // its part of Keeper.heldKeys
+	live, expected atomic.Int64 // its keys, and the most that it may have once it has read all
+	refusal        *refusal
+
+	stepBegan   time.Time
+	unpublished time.Duration // how long the last step took, if it could not be published
 
 	floor   *floor   // nil until it has been read, or if there is none
 	advance *advance // under way
@@ -73,8 +82,8 @@ func (k *Keeper) newView(t *topic.Topic) *view {
 func (v *view) forget() {
 	v.keys = nil
 	v.pieces = nil
-	v.heldKeys.Add(-v.held)
-	v.held = 0
+	v.staleLists = nil
+	v.hold(0, 0)
 }
 
 // refresh brings the view up to its table as it is now.
@@ -86,42 +95,77 @@ func (v *view) refresh(ctx context.Context, audits bool) error {
 	if err := v.enterTerm(ctx); err != nil {
 		return err
 	}
-	before := v.stored
-	err := v.catchUp(ctx)
-	if err == nil {
-		v.caughtUp.Store(&progress{v.stored, v.revision, began})
+	var err error
+	if v.isRefused() {
+		err = v.tendRefused(ctx)
+	} else {
+		err = v.keepUp(ctx, began, audits)
 	}
-	if err == nil && v.stored != before {
+	empty := index.Latest{
+		Term: v.term, Floor: v.stored.Floor, FloorCopy: v.stored.FloorCopy, Moved: v.stored.Moved, Truncations: v.stored.Truncations, Kinds: v.stored.Kinds,
+	}
+	switch {
+	case errors.Is(err, errUnsound):
+		v.forget()
+		return errors.Join(err, v.publish(ctx, empty, nil, cluster.NoObjects))
+	case isLasting(err):
+		if !errors.Is(err, errNoRoom) {
+			v.refusal = nil
+		}
+		goesOnBurying := v.refusal != nil && !v.refusal.lapses
+		empty.Problem = err.Error()
+		empty.Moved = empty.Moved || goesOnBurying // nobody will see whether keys move
+		// Extracts that are not kept up must go, or they would keep rows that expire or are erased.
+		v.forget()
+		if failed := v.publish(ctx, empty, nil, cluster.NoObjects); failed != nil {
+			v.refusal = nil
+			return failed
+		}
+		if !goesOnBurying {
+			if failed := v.lapse(ctx); failed != nil {
+				v.refusal = nil
+				return failed
+			}
+		}
+	}
+	return err
+}
+
+// keepUp is refresh for a topic that has room, as far as is known.
+func (v *view) keepUp(ctx context.Context, began time.Time, audits bool) error {
+	before := v.stored
+	if err := v.catchUp(ctx); err != nil {
+		if errors.Is(err, errNoRoom) {
+			v.refusal = &refusal{live: v.live.Load(), until: time.Now().Add(lastingRetry), lapses: v.keys.captures && v.keys.hasOtherThan(0)}
+		}
+		v.forget() // a step may be half done
+		return err
+	}
+	v.caughtUp.Store(&progress{v.stored, v.revision, began})
+	if v.stored != before {
 		v.seconds.Observe(time.Since(began).Seconds())
 		if v.Ready != nil {
 			v.Ready(v.topic)
 		}
 	}
-	if err != nil {
-		v.forget() // a batch may be half done
-	} else {
-		err = v.tendFloor(ctx)
+	if err := v.tendFloor(ctx); err != nil || !audits {
+		return err
 	}
-	if err == nil && audits {
-		err = v.audit(ctx)
+	return v.audit(ctx)
+}
+
+// tendRefused accounts for the events that leave, which takes no room for keys. So the topic can return when there is some.
+func (v *view) tendRefused(ctx context.Context) error {
+	if v.refusal.lapses {
+		return nil
 	}
-	empty := index.Latest{Term: v.term, Floor: v.stored.Floor, Moved: v.stored.Moved, Truncations: v.stored.Truncations, Kinds: v.stored.Kinds}
-	switch {
-	case errors.Is(err, errUnsound):
-		v.forget()
-		return errors.Join(err, v.publish(ctx, empty, cluster.NoObjects))
-	case isLasting(err):
-		empty.Problem = err.Error()
-		// Extracts that are not kept up must go, or they would keep rows that expire or are erased.
-		v.forget()
-		if failed := v.publish(ctx, empty, cluster.NoObjects); failed != nil {
-			return failed
-		}
-		if failed := v.lapse(ctx); failed != nil {
-			return failed
-		}
+	if err := v.adoptLayout(ctx); err != nil {
+		return err
 	}
-	return err
+	if err := v.openFloor(ctx); err != nil {
+		return err
+	}
+	return v.tendFloor(ctx)
 }
 
 // enterTerm throws away what was kept before the setting was last switched off.
@@ -130,7 +174,7 @@ func (v *view) enterTerm(ctx context.Context) error {
 	case v.stored.Term > v.term:
 		return catalog.ErrConflict // this view is about to be replaced
 	case v.stored.Term < v.term:
-		return v.publish(ctx, index.Latest{Term: v.term}, cluster.NoObjects)
+		return v.publish(ctx, index.Latest{Term: v.term}, nil, cluster.NoObjects)
 	}
 	return nil
 }
@@ -145,9 +189,17 @@ func (v *view) catchUp(ctx context.Context) error {
 	if err := v.load(ctx); err != nil {
 		return err
 	}
-	next := *v.stored
-	if err := v.followTable(ctx, &next); err != nil {
+	r := &round{next: *v.stored, served: cmp.Or(v.served, v.stored)}
+	next := &r.next
+	if err := v.followTable(ctx, r); err != nil {
 		return err
+	}
+	rebuilds := len(next.Folded) == 0
+	if rebuilds {
+		v.expected.Store(v.table.Root.Iceberg.Rows)
+	}
+	if rebuilds && len(v.pieces) == 0 {
+		r.served = &index.Latest{Erased: next.Erased}
 	}
 	unread, err := v.files(ctx, func(n *index.Node) bool {
 		return slices.ContainsFunc(n.Runs, func(run index.Run) bool { return run.End > v.keys.end(run.Partition) })
@@ -156,8 +208,8 @@ func (v *view) catchUp(ctx context.Context) error {
 		return err
 	}
 	hasLateRows := len(unread) > 0 && unread[0].unreadFromMs <= v.aheadMs()
-	if rebuilds := len(next.Folded) == 0; rebuilds || hasLateRows {
-		if err := v.settleFloor(ctx, &next); err != nil {
+	if rebuilds || hasLateRows {
+		if err := v.settleFloor(ctx, next); err != nil {
 			return err
 		}
 	}
@@ -174,24 +226,35 @@ func (v *view) catchUp(ctx context.Context) error {
 	next.Aliases = aliasesOf(v.table.Layout)
 	next.Refilled = v.table.Layout.Refilled()
 
-	var batch []*piece
-	for more, err := range v.batchesOf(ctx, unread, v.keys.end) {
-		// Each is published, so that a long history is not begun again. Only the last can say that nothing is missing.
-		if err == nil && batch != nil {
-			err = v.apply(ctx, batch, &next)
-		}
-		if err != nil {
-			return err
-		}
-		batch = more
-	}
 	// A proposal that was read may have been dropped since. Its events come again.
 	positions := v.table.Frontier().Positions()
 	for id, position := range next.Folded {
 		positions[id] = max(positions[id], position)
 	}
-	next.Folded = positions
-	return v.apply(ctx, batch, &next)
+	endReading := func() {
+		r.hasReadAll = true
+		next.Folded = positions
+		next.Left = r.left
+	}
+	for b, err := range v.batchesOf(ctx, v.batches, unread, v.keys.end) {
+		if b.isLast {
+			endReading()
+		}
+		if err == nil {
+			err = v.step(ctx, b.pieces, r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	endReading()
+	for !r.isFinished {
+		if err := v.step(ctx, nil, r); err != nil {
+			return err
+		}
+	}
+	v.expected.Store(0)
+	return nil
 }
 
 // read gets the table and the topic's key.
@@ -209,9 +272,9 @@ func (v *view) read(ctx context.Context) error {
 
 	// A value may also have been damaged after it was written.
 	item := read.First(last)
-	if item.Revision != v.stored.Revision || item.Revision != 0 && !bytes.Equal(item.Value, v.stored.Encode()) {
+	if item.Revision != v.stored.Revision || item.Revision != 0 && !bytes.Equal(item.Value, v.value) {
 		v.forget()
-		v.stored = index.DecodeLatest(item)
+		v.adopt(item)
 		v.followFloor()
 	}
 	// Reading the extracts can take longer than the catalog keeps a revision, so this comes first.
@@ -230,87 +293,38 @@ func (v *view) load(ctx context.Context) error {
 	}
 	v.keys = newKeys(v.stored.Ends, v.stored.DeletedMs)
 	v.keys.kinds = v.storedKinds()
-	for extracts := range slices.Chunk(v.stored.Extracts, extractsAtOnce) {
-		pieces := make([]*piece, len(extracts))
-		for i, e := range extracts {
-			pieces[i] = v.pieceOf(e, v.stored.Typing(e))
-			pieces[i].outdated = v.stored.IsOutdated()
+	stale, err := v.readStale(ctx)
+	if err != nil {
+		return err
+	}
+	var pieces []*piece
+	var rows int64
+	for _, e := range v.stored.Extracts {
+		p := v.pieceOf(e, v.stored.Typing(e))
+		p.outdated = e.Outdated || v.stored.IsOutdated()
+		pieces = append(pieces, p)
+		rows += e.Rows
+	}
+	v.expected.Store(rows)
+	v.rules.stale = stale
+	defer func() { v.rules.stale = nil }()
+	for b, err := range v.inBatches(ctx, v.batches, pieces) {
+		if err == nil {
+			err = v.takeIn(ctx, b.pieces)
 		}
-		if err := v.takeIn(ctx, pieces); err != nil {
+		if err == nil {
+			err = v.chargeKeys()
+		}
+		if err != nil {
 			return err
-		}
-		for _, p := range pieces {
-			p.data = nil
 		}
 	}
 	return nil
 }
 
-// apply takes in some pieces of the table, and publishes next with the extracts that result.
-func (v *view) apply(ctx context.Context, batch []*piece, next *index.Latest) error {
-	// Even a small batch may have many extracts written again.
-	weight := min(maxBatchBytes, sizeOf(batch)+maxBatchBytes/8)
-	if err := v.batches.Acquire(ctx, weight); err != nil {
-		return err
-	}
-	defer v.batches.Release(weight)
-	if err := v.takeIn(ctx, batch); err != nil {
-		return err
-	}
-	oldest, err := v.writeExtracts(ctx)
-	if err != nil {
-		return err
-	}
-
-	if next.Problem, err = v.doubt(ctx); err != nil {
-		return err
-	}
-	next.Kinds = v.keys.kinds
-	next.Floor = v.stored.Floor
-	next.Ends = nil
-	for _, id := range slices.Sorted(maps.Keys(v.keys.partitions)) {
-		next.Ends = append(next.Ends, make([]record.Offset, int(id)+1-len(next.Ends))...)
-		next.Ends[id] = v.keys.end(id)
-	}
-	next.DeletedMs = v.keys.deletedMs
-	next.Truncations = v.rules.truncations
-	next.Outgrown = max(next.Outgrown, v.table.Root.Iceberg.Outgrown)
-	next.Extracts = nil
-	for _, p := range v.pieces {
-		next.Extracts = append(next.Extracts, p.extract)
-		next.Outgrown = max(next.Outgrown, p.outgrown)
-	}
-	next.Moved = next.Moved || v.keys.moved || v.keys.hasEncodings && v.isCompacted()
-	if v.stored.Revision != 0 && bytes.Equal(next.Encode(), v.stored.Encode()) {
-		return nil
-	}
-	return v.publish(ctx, *next, oldest)
-}
-
-func (v *view) hasPartitions() bool {
-	t := v.Topics.Current().ByID(v.topic)
-	return t == nil || t.Partitions > 1
-}
-
 func (v *view) isCompacted() bool {
 	t := v.Topics.Current().ByID(v.topic)
 	return t != nil && t.Config.Compacts()
-}
-
-func (v *view) publish(ctx context.Context, next index.Latest, oldest cluster.Generation) error {
-	key, value := index.LatestKey(v.topic), next.Encode()
-	if len(value) > catalog.MaxBytes*3/4 {
-		return fmt.Errorf("%w: its %d partitions and %d files do not fit into one key of the catalog", errTooLarge, len(next.Ends), len(next.Extracts))
-	}
-	result, err := v.Cluster.Commit(ctx, oldest, catalog.Txn{
-		If:   []catalog.Cond{catalog.Unchanged(key, v.stored.Revision)},
-		Then: []catalog.Op{catalog.Put(key, value)},
-	})
-	if err == nil {
-		next.Revision = result.Revision
-		v.stored = &next
-	}
-	return err
 }
 
 // audit reads the floor, and the next extract in turn. Nothing else would notice the loss of one whose keys are idle.
@@ -324,6 +338,9 @@ func (v *view) audit(ctx context.Context) error {
 		return nil
 	}
 	v.audits++
-	_, err := v.readExtract(ctx, v.pieces[v.audits%len(v.pieces)].extract)
-	return err
+	extract := v.pieces[v.audits%len(v.pieces)].extract
+	return v.errands.with(ctx, extract.Size, func() error {
+		_, err := v.readExtract(ctx, extract)
+		return err
+	})
 }
