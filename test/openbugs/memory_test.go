@@ -32,3 +32,7 @@ func TestPeakMemoryWithACrowdThatAsksForAllTopics(t *testing.T) {
 func TestPeakMemoryWithACrowdOfSearchesByTime(t *testing.T) {
 	measure(t, "guards/seek_crowd.py")
 }
+
+func TestPeakMemoryWithManyNewTablesOfLatest(t *testing.T) {
+	measure(t, "limits/latest_passes_the_memory_bound.py")
+}

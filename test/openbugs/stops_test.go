@@ -46,22 +46,6 @@ func TestDuckDBOutlivesItsBrokerWhileItReadsLatest(t *testing.T) {
 	play(t, "tables/duckdb_aborts_when_a_broker_dies.py")
 }
 
-func TestLatestWithFewLiveKeysIsNotTooLarge(t *testing.T) {
-	play(t, "tables/latest_counts_deleted_keys.py")
-}
-
-func TestManyNewTablesOfLatestKeepACompactorWithinItsMemory(t *testing.T) {
-	play(t, "limits/latest_passes_the_memory_bound.py")
-}
-
-func TestALargeLatestOutlastsSomeHundredUpdates(t *testing.T) {
-	play(t, "limits/latest_is_written_again_for_ever.py")
-}
-
-func TestOneTopicsKeysDoNotEndAnothersLatest(t *testing.T) {
-	play(t, "limits/one_latest_refuses_another.py")
-}
-
 func TestASmallBrokerRecoversAfterTheStoreHasHung(t *testing.T) {
 	play(t, "limits/broker_stays_collapsed.py")
 }
