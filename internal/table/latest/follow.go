@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -18,8 +19,8 @@ import (
 type extent struct {
 	first, end record.Offset
 	// compactedTo and erasedTo are the ends of the last runs with such holes.
-	compactedTo, erasedTo record.Offset
-	lost, compacted       int64
+	compactedTo, erasedTo   record.Offset
+	lost, compacted, erased int64
 }
 
 // mayHideAnUpdate reports whether a row before end may have been superseded by a later event that the table no longer has.
@@ -49,6 +50,7 @@ func (k *Keeper) extents(ctx context.Context, root *index.Root) (map[int32]*exte
 				e.first = min(e.first, run.First)
 				e.lost += run.Holes.Of(hole.LostObject)
 				e.compacted += run.Holes.Of(hole.Compacted)
+				e.erased += run.Holes.Of(hole.Erased)
 				if run.Holes.Of(hole.Compacted) > 0 {
 					e.compactedTo = run.End
 				}
@@ -69,10 +71,12 @@ func (v *view) followTable(ctx context.Context, r *round) error {
 	if err != nil {
 		return err
 	}
+	hasErasureEnded := next.Erased != v.table.Root.Erased
 	outdated, err := v.followErasures(ctx, next)
 	if err != nil {
 		return err
 	}
+	v.noteIntact(extents, hasErasureEnded)
 	r.left = leftOf(extents)
 	firsts, lost := map[int32]record.Offset{}, map[int32]int64{}
 	for id, e := range extents {
@@ -139,11 +143,74 @@ func (v *view) followErasures(ctx context.Context, next *index.Latest) (outdated
 			return false, err
 		}
 		dropped := v.keys.drop(func(at spot) bool { return order.Offsets.Has(at.partition(), at.offset) })
-		// Nothing remembers which events were tombstones.
-		mayUncover := !order.WholeKeys && (dropped > 0 || v.keys.deletedMs > 0)
-		outdated = outdated || err != nil || mayUncover
+		outdated = outdated || err != nil || !order.WholeKeys && dropped > 0
+		if !outdated && !order.WholeKeys && v.keys.deletedMs > 0 {
+			if outdated, err = v.mayHaveADelete(ctx, order.Offsets); err != nil {
+				return false, err
+			}
+		}
 		explained = true
 	}
 	next.Erased, next.Erasures = v.table.Root.Erased, ended
 	return outdated || !explained, nil
+}
+
+// noteIntact keeps the newest root from before any erasure that is under way. Its files outlast that by the grace period.
+func (v *view) noteIntact(extents map[int32]*extent, hasErasureEnded bool) {
+	var erased int64
+	for _, e := range extents {
+		erased += e.erased
+	}
+	if v.intact == nil || hasErasureEnded || erased <= v.intactErased {
+		v.intact = v.table.Root
+		v.intactErased = erased
+	}
+}
+
+// mayHaveADelete reports false only if it finds a row at each of some erased offsets. It reads just the pieces that had them.
+func (v *view) mayHaveADelete(ctx context.Context, offsets erasure.Set) (bool, error) {
+	if v.intact == nil {
+		return true, nil
+	}
+	rows, err := v.countRows(ctx, v.intact, offsets)
+	if damage.Is(err) {
+		return true, nil
+	}
+	return rows < offsets.Count(), err
+}
+
+// countRows counts the events at some offsets that have a key, and do not delete it.
+func (v *view) countRows(ctx context.Context, root *index.Root, offsets erasure.Set) (rows int64, _ error) {
+	files, err := v.filesOf(ctx, root)
+	if err != nil {
+		return 0, err
+	}
+	var sources []source
+	for _, n := range files {
+		if offsets.TouchesAny(n.Runs) {
+			sources = append(sources, source{Node: n})
+		}
+	}
+	isUntouched := func(p *piece) bool {
+		return !p.hasRun(func(run tablefile.Run) bool {
+			return offsets.Overlaps(erasure.Range{Partition: run.Partition, First: run.First, End: run.End})
+		})
+	}
+	for b, err := range v.batchesOf(ctx, v.errands, sources, func(int32) record.Offset { return 0 }) {
+		if err != nil {
+			return 0, err
+		}
+		sightings, _, err := v.sightAll(ctx, v.rules, slices.DeleteFunc(slices.Clone(b.pieces), isUntouched))
+		if err != nil {
+			return 0, err
+		}
+		for _, some := range sightings {
+			for _, s := range some {
+				if !s.tombstone && offsets.Has(s.partition(), s.offset) {
+					rows++
+				}
+			}
+		}
+	}
+	return rows, nil
 }

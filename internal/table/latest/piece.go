@@ -62,10 +62,13 @@ func (p *piece) isExtract() bool { return p.extract.Name != "" }
 
 func (p *piece) currentBytes() int64 { return p.bytes * p.current / max(p.rows, 1) }
 
+func (p *piece) hasRun(is func(tablefile.Run) bool) bool {
+	return slices.ContainsFunc(p.groups, func(group int) bool { return slices.ContainsFunc(p.footer.Groups[group].Runs, is) })
+}
+
 // hasPartitions reports whether p has any but the first.
 func (p *piece) hasPartitions() bool {
-	isOfOther := func(run tablefile.Run) bool { return run.Partition > 0 }
-	return slices.ContainsFunc(p.groups, func(group int) bool { return slices.ContainsFunc(p.footer.Groups[group].Runs, isOfOther) })
+	return p.hasRun(func(run tablefile.Run) bool { return run.Partition > 0 })
 }
 
 // pass notes an event that is no current row.

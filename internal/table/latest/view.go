@@ -44,6 +44,10 @@ type view struct {
 	table    *index.Table     // as last read
 	revision catalog.Revision // at which it was
 	erasures []catalog.Item   // those of all topics at that revision, if this one's have changed
+	// intact is the root from before any erasure that is under way, and had so many erased offsets.
+	intact       *index.Root
+	intactErased int64
+
 	// value is the topic's key. stored is its draft, if it has one, and served is then the rest of it.
 	value          []byte
 	stored, served *index.Latest
