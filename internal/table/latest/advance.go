@@ -42,12 +42,11 @@ func (v *view) tendFloor(ctx context.Context) error {
 	if v.floor != nil {
 		settled = slices.Clone(v.floor.Settled)
 	}
-	// The first clearance is unasked, so that the root names a floor as soon as there is one.
 	aheadMs := v.aheadMs()
-	if wanted := v.takeWanted(); wanted != nil || v.clearance.Load().Files == nil {
+	if v.lackedMs != nil {
 		var files []*index.Node
 		var err error
-		if files, aheadMs, err = v.clearable(ctx, t, wanted); err != nil {
+		if files, aheadMs, err = v.clearable(ctx, *v.lackedMs, v.takeWanted()); err != nil {
 			return err
 		}
 		cleared = map[string]bool{}
@@ -90,6 +89,13 @@ func (v *view) settleFloor(ctx context.Context, next *index.Latest) error {
 	next.Moved = true
 	v.keys.drop(v.isBuried)
 	return nil
+}
+
+// isClearanceDue is true for the first one unasked, so that the root names a floor as soon as there is one.
+func (v *view) isClearanceDue() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.wanted != nil || v.clearance.Load().Files == nil
 }
 
 // takeWanted returns the files from which rows are to leave, or nil.

@@ -62,17 +62,28 @@ func (k *Keeper) lacks(ctx context.Context, t *topic.Topic, root *index.Root, at
 	return lacks, nil
 }
 
-// clearable returns the table's files whose rows may leave, and the AheadMs that a floor must have for that.
-// Of the files that are later than an event which the table lacks, it has only those that are wanted.
-func (v *view) clearable(ctx context.Context, t *topic.Topic, wanted map[string]bool) (_ []*index.Node, aheadMs int64, _ error) {
+// readLacks sets v.lackedMs if a clearance is due. It comes first, since a round may outlast the table's revision.
+func (v *view) readLacks(ctx context.Context) error {
+	v.lackedMs = nil
+	t := v.Topics.Current().ByID(v.topic)
+	if t == nil || !index.NeedsFloor(t) || !v.isClearanceDue() {
+		return nil
+	}
 	lacks, err := v.lacks(ctx, t, v.table.Root, v.revision)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
 	lackedMs := int64(math.MaxInt64)
 	for _, l := range lacks {
 		lackedMs = min(lackedMs, l.fromMs)
 	}
+	v.lackedMs = &lackedMs
+	return nil
+}
+
+// clearable returns the table's files whose rows may leave, and the AheadMs that a floor must have for that.
+// Of the files that are later than an event which the table lacks, it has only those that are wanted.
+func (v *view) clearable(ctx context.Context, lackedMs int64, wanted map[string]bool) (_ []*index.Node, aheadMs int64, _ error) {
 	files, err := v.filesOf(ctx, v.table.Root)
 	if err != nil {
 		return nil, 0, err

@@ -265,3 +265,20 @@ func TestTheLargestTopicGivesWayAndReturnsOnceThereIsRoom(t *testing.T) {
 		w.check("the return")
 	})
 }
+
+func TestRowsLeaveThoughEachRoundOutlastsTheCatalogsHistory(t *testing.T) {
+	play(t, 1, 2, func(w *world) {
+		w.put(0, "a", 1)
+		w.produce(0)
+		store := hookedStore{Store: w.Store, onPut: func() { time.Sleep(15 * time.Second) }}
+		w.start(forgetfulCatalog{w.Catalog, new(time.Time)}, store, 1<<20)
+		for range 20 {
+			time.Sleep(5 * time.Second)
+			w.put(0, "a", 1)
+			w.produce(0)
+		}
+		if k := w.keeper.Load(); len(k.Clearance(w.Topics.Current().ByID(w.x.ID)).Files) == 0 || testutil.ToFloat64(k.failures) > 0 {
+			w.t.Errorf("no file is cleared, or there were %v failures", testutil.ToFloat64(k.failures))
+		}
+	})
+}

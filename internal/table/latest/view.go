@@ -48,6 +48,9 @@ type view struct {
 	intact       *index.Root
 	intactErased int64
 
+	// lackedMs is the commit time of the first event that the table lacked at that revision. It is nil unless a clearance is due.
+	lackedMs *int64
+
 	// value is the topic's key. stored is its draft, if it has one, and served is then the rest of it.
 	value          []byte
 	stored, served *index.Latest
@@ -94,6 +97,9 @@ func (v *view) forget() {
 func (v *view) refresh(ctx context.Context, audits bool) error {
 	began := time.Now()
 	if err := v.read(ctx); err != nil {
+		return err
+	}
+	if err := v.readLacks(ctx); err != nil {
 		return err
 	}
 	if err := v.enterTerm(ctx); err != nil {
