@@ -106,12 +106,10 @@ func (v *view) step(ctx context.Context, batch []*piece, r *round) error {
 	if v.stored.Revision != 0 && bytes.Equal(encode(*next, served), v.value) {
 		return nil
 	}
-	err = v.publish(ctx, *next, served, oldest)
-	v.unpublished = 0
-	if err != nil && oldest != cluster.NoObjects {
-		v.unpublished = time.Since(v.stepBegan)
+	if oldest != cluster.NoObjects {
+		v.lastStep = time.Since(v.stepBegan)
 	}
-	return err
+	return v.publish(ctx, *next, served, oldest)
 }
 
 // describe puts the view's state into next.
@@ -142,9 +140,9 @@ func (v *view) describe(next *index.Latest) {
 	next.Moved = next.Moved || v.keys.moved || v.keys.hasEncodings && v.isCompacted()
 }
 
-// lasting returns how long a step's uploads must be safe from the sweep. A step that was too slow gives the next more time.
+// lasting returns how long a step's uploads must be safe from the sweep. A slow step gives the next more time.
 func (v *view) lasting(rows, bytes int64) time.Duration {
-	return stepTime + time.Duration(rows)*slowRow + time.Duration(bytes)*slowByte + 2*v.unpublished
+	return stepTime + time.Duration(rows)*slowRow + time.Duration(bytes)*slowByte + 2*v.lastStep
 }
 
 // writeExtracts leaves only extracts among the pieces. It returns the generation of the oldest that it has uploaded.

@@ -100,6 +100,20 @@ func TestARewriteOfAllExtractsIsKeptThroughRestartsAndSweeps(t *testing.T) {
 	})
 }
 
+func TestARewriteEndsThoughEachExtractOutlastsTheSweepsHorizon(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		w.tenExtracts()
+		w.start(w.Catalog, hookedStore{Store: w.Store, onPut: func() { time.Sleep(30 * time.Second) }}, 1<<20)
+		for began := time.Now(); !w.stored().Covers(w.Table(w.x).Root); time.Sleep(time.Second) {
+			if time.Since(began) > 10*time.Minute {
+				w.t.Fatal("it begins again and again")
+			}
+			w.Pass(1)
+		}
+		w.check("the rewrite")
+	})
+}
+
 func TestADraftThatHasLostItsStaleRowsIsMadeAgain(t *testing.T) {
 	play(t, 1, 1, func(w *world) {
 		w.tenExtracts()

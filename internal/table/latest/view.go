@@ -65,8 +65,8 @@ type view struct {
 	live, expected atomic.Int64 // its keys, and the most that it may have once it has read all
 	refusal        *refusal
 
-	stepBegan   time.Time
-	unpublished time.Duration // how long the last step took, if it could not be published
+	stepBegan time.Time
+	lastStep  time.Duration // how long the last one took that uploaded anything
 
 	floor   *floor   // nil until it has been read, or if there is none
 	advance *advance // under way
