@@ -54,14 +54,14 @@ One run each, with the whole cluster on two cores of a busy machine.
 | Building 3.8 million keys from 7.6 million events | 28 s, 15.9 million rows written | 32 s, 13.5 million |
 | The compactor's peak, of 2,816 MiB | 1,521 MiB | 1,497 MiB |
 | A refresh with an update of every thousandth key, three times | 3.8, 6.2, 5.2 s | 3.8, 2.6, 3.5 s |
-| 30 topics of 24 MB switched on at once, with 640 MiB | 879 MiB | LM1AFTER |
+| 30 topics of 24 MB switched on at once, with 640 MiB | 879 MiB | 525 MiB, of which 521 were reached before |
 
 20 GB and 500 topics have not been run.
 
 ## The model
 
 `TestLatestHasEachKeysLastRowWhateverHappensBetweenItsSteps` stops the compactor after every step, and has erasures, losses and expiry meet drafts. The two older models now run with steps of one extract. None tolerates anything.
-SEEDS
+All three passed on 40 further seeds (`-seeds 40`).
 
 At once it found that a rebuild of a compacted topic began again after each restart: holes ahead of it looked like a compaction that it had missed. The key now counts the holes that it has known of.
 
