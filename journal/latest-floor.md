@@ -1,6 +1,6 @@
 # A floor under the rebuilds of `latest`
 
-**Status:** stands. Rows [no longer wait for an open transaction](bugs/latest-revives-a-key-behind-an-open-transaction.md) to leave.
+**Status:** stands. A lost floor now [has a copy, and its failure can end by itself](latest-in-steps.md). Rows [no longer wait for an open transaction](bugs/latest-revives-a-key-behind-an-open-transaction.md) to leave.
 
 ## The problem
 

@@ -45,6 +45,9 @@ It goes on [burying](latest-floor.md), which takes no room for keys, and returns
 
 The topic's key has the floor without its root, if that is under 32 KiB. With the root, each commit would write about three times as much to the catalog. The copy holds if no row has left since, and rows do not leave while no compactor has the floor.
 
+If both are lost, or a departed file is, no rebuild can tell what was buried. The floor then begins again, and notes the time. `latest` is rebuilt and kept up, and loads fail for as long as a row from before then is current.
+So a topic with retention, or whose keys are all written again, returns by itself with the right rows.
+
 ## Figures
 
 One run each, with the whole cluster on two cores of a busy machine.
@@ -70,7 +73,7 @@ At once it found that a rebuild of a compacted topic began again after each rest
 | What | How to go on |
 |---|---|
 | Erasing a key's last row or a tombstone alone reads the whole history | The row before could be anywhere. Take the erased keys from the root before, as `mayHaveADelete` does, and scan for just those. That saves the writing, and only an index of keys saves the reading |
-| Losing both the floor and the key needs an operator, and `tarn check` does not report a lost floor | No rebuild can tell what was buried. Either put the copy into the table's root, which backups have, or rebuild and fail only while a row from before the loss is current, as `doubt` does |
+| After losing both the floor and the key, one idle row keeps loads failing. `tarn check` does not report a lost floor | Put the copy into the table's root, which backups have. The committer must then commit for a new floor alone, since the last departure's burial comes after the last commit |
 | Spread updates that take over ten seconds to write keep loads failing for as long as they go on | Position deletes. The stale lists are those, but for their format |
 | A restart reads all extracts before it goes on | Store each one's key hashes beside it. That needs a stored seed |
 | A rebuild is refused if the history ever had too many live keys at once | Read it in several passes, by the keys' hash |

@@ -8,7 +8,7 @@
 | Sixty new tables took 1,700 MiB of 1,024 | Files were read before their turn | `TestNoFileIsReadBeforeItsMemoryIsReserved` |
 | Ten live keys were "too large" | Tombstones counted | `TestDeletedKeysTakeNoRoomAndStayDeleted` |
 | A small topic was refused for a large one's keys, for ten minutes | Whoever crossed the sum was refused | `TestTheLargestTopicGivesWayAndReturnsOnceThereIsRoom` |
-| A refused topic, or one that had lost its objects, needed an operator | It stopped burying, and the floor had one copy | `TestRowsLeaveWhileLatestIsTooLargeAndItReturnsWithoutThem`, `TestLatestReturnsByItselfAfterAllItsObjectsAreLost` |
+| A refused topic, or one that had lost its objects, needed an operator | It stopped burying, and the floor had one copy | `TestRowsLeaveWhileLatestIsTooLargeAndItReturnsWithoutThem`, `TestLatestReturnsByItselfAfterAllItsObjectsAreLost`, `TestLoadsResumeOnceNoRowIsFromBeforeTheLossOfTheFloorAndItsKey` |
 | Erasing a superseded row failed loads | It might have been a tombstone, so all was read again | `TestTheErasureOfASupersededRowIsFollowedByReadingOnlyItsFile` |
 | A compacted topic's rebuild began again after a restart | Old holes passed for new ones | `TestLatestHasEachKeysLastRowWhateverHappensBetweenItsSteps` |
 | While refreshes were long, no row could expire | The clearance read the catalog at a revision from before the refresh | `TestRowsLeaveThoughEachRoundOutlastsTheCatalogsHistory` |

@@ -12,12 +12,14 @@ package latest
 //     has left since is in those files, which are kept for the grace period.
 //   - The table's root names a floor, so the loss of all floors is not taken for a fresh start.
 //
-// Where one of these fails, so do loads. Nothing is guessed.
+// Where one of these fails, so do loads, for as long as a row from before that is current. Nothing is guessed.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/damage"
@@ -32,9 +34,7 @@ var (
 	errCannotTell = errors.New("it cannot tell whether events that have left the table deleted or replaced rows in other partitions")
 )
 
-func cannotTell(why string) error {
-	return fmt.Errorf("%w: %s. To start again from the rows that the table has now, switch table.latest off and on", errCannotTell, why)
-}
+func cannotTell(why string) error { return fmt.Errorf("%w: %s", errCannotTell, why) }
 
 // A floor has no keys, so no erasure concerns it. It does not change once it is shared.
 type floor struct {
@@ -56,6 +56,9 @@ type floor struct {
 	Kinds []index.KeyKind `json:"kinds,omitempty"`
 	// Overtaken has the events that count as never sent: see overtake.go.
 	Overtaken erasure.Set `json:"overtaken,omitempty"`
+	// Rows that were committed up to UnsureMs may be buried without being listed. Unsure says why.
+	UnsureMs int64  `json:"unsure_ms,omitempty"`
+	Unsure   string `json:"unsure,omitempty"`
 	// Lapsed is set once rows may leave without a clearance, and says why they did.
 	Lapsed string `json:"lapsed,omitempty"`
 }
@@ -193,6 +196,10 @@ func (v *view) publishFloor(ctx context.Context, after string, f floor) error {
 	}
 	f.Truncations = withTruncations(v.truncations(), f.Truncations...)
 	f.Kinds = kinds(f.Kinds).with(v.storedKinds()...)
+	if v.floor != nil && v.floor.UnsureMs > f.UnsureMs {
+		f.UnsureMs = v.floor.UnsureMs
+		f.Unsure = v.floor.Unsure
+	}
 	if f.Overtaken == nil && v.floor != nil {
 		f.Overtaken = v.floor.Overtaken
 	}
@@ -219,6 +226,33 @@ func copyOf(f floor) []byte {
 		return data
 	}
 	return nil
+}
+
+// beginUnsure has the floor begin again at the table's root, since the events that have left cannot be accounted for.
+func (v *view) beginUnsure(ctx context.Context, why error) error {
+	v.stopAdvance()
+	v.clearance.Store(new(index.Clearance))
+	f, err := v.floorAt(ctx, v.rules, nil, v.table.Root)
+	if err != nil {
+		return err
+	}
+	if v.floor != nil {
+		f.Buried = erasure.NewSet(slices.Concat(f.Buried, v.floor.Buried)...)
+	}
+	// The margin is for the rows that a lost truncation would have ended, and for other machines' clocks.
+	f.UnsureMs = time.Now().Add(maxReordering).UnixMilli()
+	f.Unsure = why.Error()
+	return v.publishFloor(ctx, v.floorName(), f)
+}
+
+// doubtOfFloor returns why loads must fail, or "".
+func (v *view) doubtOfFloor() string {
+	if v.floor == nil || v.floor.UnsureMs == 0 || !v.keys.hasRowUpTo(v.floor.UnsureMs) {
+		return ""
+	}
+	return fmt.Sprintf("%s. It returns once every row from %s or earlier has expired, or been replaced or deleted. "+
+		"To start again from the rows that the table has now, switch table.latest off and on",
+		v.floor.Unsure, time.UnixMilli(v.floor.UnsureMs).UTC().Format(time.RFC3339))
 }
 
 // lapse lets retention and compaction go on while latest is not kept up, and has the floor say so.

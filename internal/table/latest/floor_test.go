@@ -139,15 +139,27 @@ func TestARowThatIsLaterThanAllThatHasLeftTakesThePlaceOfAnErasedOneForGood(t *t
 // expectFailure takes the way out that the message gives, after which latest is what the table has.
 func (w *world) expectFailure(cause string) {
 	w.t.Helper()
-	_, err := w.loader.Latest(w.t.Context(), w.x.ID)
-	if says := fmt.Sprint(err); !strings.Contains(says, cause) || !strings.Contains(says, "switch table.latest off and on") || len(w.stored().Extracts) > 0 {
-		w.t.Fatalf("the load says %v, and the extracts are %v", err, w.stored().Extracts)
-	}
+	w.expectCannotTell(cause)
 	w.set(topic.TableLatest, "false")
 	w.set(topic.TableLatest, "true")
 	w.check("a new start")
 	w.loseKey()
 	w.check("a rebuild after that")
+}
+
+// expectCannotTell wants no load to succeed, while latest is made again or afterwards.
+func (w *world) expectCannotTell(cause string) {
+	w.t.Helper()
+	var err error
+	for range 20 {
+		if _, err = w.loader.Latest(w.t.Context(), w.x.ID); err == nil {
+			w.t.Fatal("it is loaded")
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	if says := err.Error(); !strings.Contains(says, cause) || !strings.Contains(says, "switch table.latest off and on") {
+		w.t.Fatalf("the load says %v", err)
+	}
 }
 
 func (w *world) loseFloors() {
@@ -189,6 +201,31 @@ func TestADeletedKeyStaysAwayThoughTheFloorIsLostWithItsKey(t *testing.T) {
 		w.start(w.Catalog, w.Store, 1<<20)
 		time.Sleep(time.Minute)
 		w.expectFailure("lost or damaged")
+	})
+}
+
+func TestLoadsResumeOnceNoRowIsFromBeforeTheLossOfTheFloorAndItsKey(t *testing.T) {
+	tier.Slow(t)
+	play(t, 1, far+1, func(w *world) {
+		w.orphan()()
+		w.loseFloors()
+		w.loseKey()
+		w.start(w.Catalog, w.Store, 1<<20)
+		time.Sleep(maxReordering + time.Minute)
+		w.put(0, "stays", 2)
+		w.writeTo(0, "deleted", nil)
+		w.produce(0)
+		w.expectCannotTell("lost or damaged")
+		w.loseKey()
+		w.expectCannotTell("lost or damaged")
+
+		w.put(0, "expired", 3)
+		w.produce(0)
+		w.expect("the last old row", "expired=3", "stays=2")
+
+		// That uncovers a row which nothing vouches for.
+		w.eraseRow("expired", 3)
+		w.expectCannotTell("lost or damaged")
 	})
 }
 

@@ -122,6 +122,9 @@ func rivalsOf(ks kinds) map[int]index.KeyKind {
 
 // doubt returns why loads must fail, or "". It is for a view whose pieces are all settled.
 func (v *view) doubt(ctx context.Context) (string, error) {
+	if why := v.doubtOfFloor(); why != "" {
+		return why, nil
+	}
 	if v.keys.rivals == nil {
 		v.keys.rivals = rivalsOf(v.keys.kinds)
 	}

@@ -26,7 +26,7 @@ var (
 
 // isLasting reports whether err is one that trying again does not end.
 func isLasting(err error) bool {
-	return errors.Is(err, errNoRoom) || errors.Is(err, errTooLarge) || errors.Is(err, errCannotTell)
+	return errors.Is(err, errNoRoom) || errors.Is(err, errTooLarge)
 }
 
 // A view is a Keeper's work on one topic. Only the goroutine that runs it touches more than nudges, stop, wanted and what is atomic.
@@ -118,6 +118,14 @@ func (v *view) refresh(ctx context.Context, audits bool) error {
 	case errors.Is(err, errUnsound):
 		v.forget()
 		return errors.Join(err, v.publish(ctx, empty, nil, cluster.NoObjects))
+	case errors.Is(err, errCannotTell):
+		v.forget()
+		v.refusal = nil
+		empty.Problem = err.Error()
+		if failed := v.publish(ctx, empty, nil, cluster.NoObjects); failed != nil {
+			return failed
+		}
+		return errors.Join(err, v.beginUnsure(ctx, err))
 	case isLasting(err):
 		if !errors.Is(err, errNoRoom) {
 			v.refusal = nil
