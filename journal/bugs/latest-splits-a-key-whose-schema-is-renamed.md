@@ -26,8 +26,15 @@ Every compacted topic now has a floor, since the layout does not show the schema
 Ordering all events by their envelopes, at 25 µs each.
 
 **Cost.** A topic fails that has several JSON titles with a common member in one subject, unless Connect wrote them. A topic that has ever had such kinds reads each new extract once more.
-A captured topic of several partitions remembers tombstones for six minutes. Compaction of one partition waits for a clearance. `latest` is written once more after the upgrade.
+A captured topic of several partitions remembers tombstones for six minutes. Compaction of one partition waits for a clearance. Each refresh syncs the registry. `latest` is written once more after the upgrade.
 
-**Left.** Keys whose schema is not in the topic's key subject, or in a table with `table.columns=none`, still go by their bytes. An overtaken event stays away if its successor is erased alone.
+**What independent testing of this fix found.** All are fixed, with cases in the same tests.
+
+- Changes that kept a member's class or shared no member went unseen: a Protobuf symbol or `optional`, a unit of time in a JSON Schema, a decimal as a number, or a new name together with a new type.
+- Keys that go by their bytes though they name a schema, as under `RecordNameStrategy`, had no kind. They have one now, so a second version of their type fails loads. It could be right, but a hash must not depend on a registry that may lag or forget.
+- An overtaken event stayed away after its successor was erased. The floor now lists both.
+- After the upgrade, an overtaken row stayed, so a captured topic whose keys have moved is rebuilt. And two tables' Avro keys were in doubt for good, since their kinds were noted before the layout knew that Connect had named them.
+
+**Left.** An overtaken event stays away if its successor is lost from the bucket. A key of exactly eight bytes that names a schema of another subject is taken for a long.
 
 **Tests.** `latest/identity_test.go`, and `TestARebuildRevivesNoKeyOfOnePartitionThatAloneCarriesItsSchema`.

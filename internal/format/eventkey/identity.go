@@ -37,6 +37,7 @@ type Identifier struct {
 	registered map[*shred.KeySchema]*description
 	carried    map[string]*description // by the key's text up to its payload
 	plain      description
+	foreign    map[shred.SchemaName]*foreignSchema
 	kinds      map[kindKey]*Kind
 
 	text   []byte
@@ -61,6 +62,7 @@ func NewIdentifier(schemas []shred.KeySchema) *Identifier {
 	return &Identifier{
 		find: Among(schemas), families: familiesOf(schemas),
 		registered: map[*shred.KeySchema]*description{}, carried: map[string]*description{}, kinds: map[kindKey]*Kind{},
+		foreign: map[shred.SchemaName]*foreignSchema{},
 	}
 }
 
@@ -98,8 +100,18 @@ func withoutLanguage(schemaType string) string {
 	return name
 }
 
-// Family returns the name by which a type goes, now that aliases may have joined it with others.
-func (r *Identifier) Family(typeName string) string { return familyOf(r.families, typeName) }
+// Renew returns a stored kind with what the layout has learned since: an alias may have joined its type with others.
+func (r *Identifier) Renew(kind Kind) Kind {
+	kind.Type = familyOf(r.families, kind.Type)
+	id, err := strconv.Atoi(kind.Schema)
+	if err != nil || id == 0 || kind.Language == carriedLanguage || kind.Language == plainLanguage {
+		return kind
+	}
+	if schema := r.find(shred.SchemaName{ID: id}); schema != nil {
+		kind.OfTable = schema.OfConnect
+	}
+	return kind
+}
 
 // Identify reports false for a key that has no schema, or does not fit it.
 func (r *Identifier) Identify(key, header []byte) (_ Identity, ok bool) {
@@ -115,11 +127,8 @@ func (r *Identifier) Identify(key, header []byte) (_ Identity, ok bool) {
 		r.registered[schema] = describeRegistered(schema)
 	}
 	d := r.registered[schema]
-	text := d.decoder.JSON(key, header)
-	var value any
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	if decoder.Decode(&value) != nil {
+	value, text := d.decode(key, header)
+	if text == nil {
 		return Identity{}, false
 	}
 	wrapping := header
@@ -129,10 +138,30 @@ func (r *Identifier) Identify(key, header []byte) (_ Identity, ok bool) {
 	return r.identity(d, withoutLanguage(schema.TypeOf(key, header)), value, text, wrapping), true
 }
 
+// decode returns no text for a key that does not fit.
+func (d *description) decode(key, header []byte) (value any, text []byte) {
+	text = d.decoder.JSON(key, header)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	if decoder.Decode(&value) != nil {
+		return nil, nil
+	}
+	return value, text
+}
+
 func describeRegistered(schema *shred.KeySchema) *description {
 	d := &description{classes: classes{}, decoder: shred.NewKeyDecoder(*schema)}
+	for name, meaning := range schema.Meanings {
+		d.classes["\x00"+name] = meaning
+	}
+	var traits []member
 	if schema.Layout != nil {
 		for _, l := range append(slices.Clone(schema.Parts), *schema.Layout) {
+			for _, p := range l.Plans {
+				if p.Type == shred.Protobuf {
+					traits = appendTraits(traits, p.Name, p.Root, l.Enums)
+				}
+			}
 			for _, c := range l.Typed {
 				if schema.Single {
 					d.classes.addColumn("", c)
@@ -143,7 +172,7 @@ func describeRegistered(schema *shred.KeySchema) *description {
 		}
 	}
 	language, _, _ := strings.Cut(schema.Type, " ")
-	d.kind = Kind{Language: language, Schema: strconv.Itoa(schema.ID), OfTable: schema.OfConnect, Declared: d.classes.members()}
+	d.kind = Kind{Language: language, Schema: strconv.Itoa(schema.ID), OfTable: schema.OfConnect, Declared: d.classes.members(), Traits: sorted(traits)}
 	return d
 }
 
@@ -188,7 +217,7 @@ func nameOf(typeName string, members []member) string {
 
 func appendMembers(text []byte, members []member) []byte {
 	for _, m := range members {
-		text = binary.BigEndian.AppendUint32(text, m)
+		text = binary.BigEndian.AppendUint64(text, m)
 	}
 	return text
 }
@@ -218,7 +247,11 @@ func (r *Identifier) kindKeyOf(d *description, typeName string, value any) kindK
 
 func (r *Identifier) addKind(key kindKey) *Kind {
 	kind := key.of.kind
-	kind.Type = r.Family(key.typeName)
+	kind.Type = familyOf(r.families, key.typeName)
+	// Keys with what their schema does not declare are not of its kind.
+	if kind.Language == carriedLanguage && len(kind.Declared) > 0 && slices.ContainsFunc(r.filled, func(m member) bool { return !kind.has(m) }) {
+		kind.Schema += "+"
+	}
 	kind.Filled = slices.Clone(r.filled[:min(len(r.filled), maxFilled)])
 	if len(r.kinds) == maxCached {
 		clear(r.kinds)
@@ -247,6 +280,63 @@ func (r *Identifier) KindOfPlain(key []byte, table func() string) *Kind {
 	kind.Language = plainLanguage
 	kind.Type = name
 	kind.OfTable = true
+	kind.ByBytes = true
 	kind.Schema = nameOf(name, kind.Filled)
 	return kind
+}
+
+// A foreignSchema is one that keys name, and that their table cannot read.
+type foreignSchema struct {
+	schema *shred.KeySchema
+	*description
+}
+
+// KindOfFramed returns that of a key which names a schema and yet goes by its bytes, or nil.
+// registry, if set, gives the schemas that the layout lacks, such as those of other subjects.
+func (r *Identifier) KindOfFramed(key, header []byte, registry func(shred.SchemaName) *shred.KeySchema) *Kind {
+	name, _ := shred.NameInKey(key, header)
+	if name == (shred.SchemaName{}) {
+		return nil
+	}
+	if own := r.find(name); own != nil {
+		if own.Layout == nil || len(own.Layout.Plans) > 0 {
+			return nil // the key does not fit it
+		}
+		return r.kindByBytes(r.registered[own], withoutLanguage(own.Type), "")
+	}
+	// A long of some millions begins like a key that names a schema.
+	const longBytes = 8
+	if registry == nil || header == nil && len(key) == longBytes {
+		return nil
+	}
+	f := r.foreign[name]
+	if f == nil {
+		schema := registry(name)
+		if schema == nil || schema.Type == "" {
+			return nil
+		}
+		if len(r.foreign) == maxCached {
+			clear(r.foreign)
+		}
+		f = &foreignSchema{schema, describeRegistered(schema)}
+		r.foreign[name] = f
+	}
+	value, text := f.decode(key, header)
+	typeName := withoutLanguage(f.schema.TypeOf(key, header))
+	if text == nil || typeName == "" {
+		return nil
+	}
+	dropNulls(value)
+	return r.kindByBytes(f.description, typeName, value)
+}
+
+func (r *Identifier) kindByBytes(d *description, typeName string, value any) *Kind {
+	if d == nil {
+		return nil
+	}
+	id := r.kindKeyOf(d, typeName, value)
+	if r.kinds[id] == nil {
+		r.addKind(id).ByBytes = true
+	}
+	return r.kinds[id]
 }

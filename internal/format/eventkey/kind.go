@@ -26,9 +26,13 @@ const maxFilled = 64
 
 // A member stands for a path in a key, and the class of its value. Two values of one class are equal if their texts are.
 // It is a hash because a JSON key's names may be data, which must not be stored where no erasure looks.
-type member = uint32
+type member = uint64
 
-func memberOf(path, class string) member { return member(xxhash.Sum64String(path + "\x00" + class)) }
+func memberOf(path, class string) member {
+	return xxhash.Sum64String(path)<<32 | xxhash.Sum64String(class)>>32
+}
+
+func isAtSamePath(a, b member) bool { return a>>32 == b>>32 }
 
 // A Kind describes the keys of one type in one schema. It does not change once it is shared.
 type Kind struct {
@@ -37,6 +41,10 @@ type Kind struct {
 	Type     string `json:"type,omitempty"` // the name of its record, message or table, or its title
 	// OfTable says that Type is a table's name, so that another name is another table.
 	OfTable bool `json:"of_table,omitempty"`
+	// ByBytes says that its keys have no Identity, so they equal none of another schema.
+	ByBytes bool `json:"by_bytes,omitempty"`
+	// Traits are what else decides how a key is spelled, such as the name of an enum's number.
+	Traits []member `json:"traits,omitempty"`
 	// Declared are the members that its schema has, and Filled those that some key has had. Both are sorted.
 	Declared []member `json:"declared,omitempty"`
 	Filled   []member `json:"filled,omitempty"`
@@ -69,11 +77,20 @@ func (k *Kind) MayHide(other *Kind) bool {
 		return false
 	}
 	if k.Type == other.Type {
-		// Plain keys go by their bytes, so they equal no decoded one.
-		isOnePlain := (k.Language == plainLanguage) != (other.Language == plainLanguage)
-		return isOnePlain || !k.allows(other) || !other.allows(k)
+		return k.ByBytes || other.ByBytes || !k.allows(other) || !other.allows(k) || k.contradicts(other)
 	}
-	return k.mayBeRenamed(other) && slices.ContainsFunc(k.Filled, other.has)
+	return k.mayBeRenamed(other)
+}
+
+// contradicts reports whether a trait of both has changed.
+func (k *Kind) contradicts(other *Kind) bool {
+	return slices.ContainsFunc(k.Traits, func(m member) bool {
+		return !slices.Contains(other.Traits, m) && hasPath(other.Traits, m)
+	})
+}
+
+func hasPath(members []member, of member) bool {
+	return slices.ContainsFunc(members, func(m member) bool { return isAtSamePath(m, of) })
 }
 
 func (k *Kind) has(m member) bool {
@@ -87,15 +104,17 @@ func (k *Kind) allows(other *Kind) bool {
 
 // mayBeRenamed reports whether a reader of one type would take the other for its own, whatever its name.
 func (k *Kind) mayBeRenamed(other *Kind) bool {
+	isOfOwnSubject := func(k *Kind) bool { return k.ByBytes && k.Language != plainLanguage }
+	sharesAPath := slices.ContainsFunc(k.Filled, func(m member) bool { return hasPath(other.Filled, m) })
 	switch {
 	case k.Language != other.Language || k.Type == "" || other.Type == "":
-		return true
-	case k.OfTable && other.OfTable:
+		return sharesAPath
+	case k.OfTable && other.OfTable, isOfOwnSubject(k), isOfOwnSubject(other):
 		return false
 	case k.Language == string(shred.Avro): // its readers ignore the namespace
 		return lastName(k.Type) == lastName(other.Type)
 	}
-	return k.Language == string(shred.JSON)
+	return k.Language == string(shred.JSON) && sharesAPath
 }
 
 func lastName(name string) string { return name[strings.LastIndexByte(name, '.')+1:] }
@@ -138,6 +157,20 @@ func (c classes) addColumn(path string, of column.Column) {
 	}
 }
 
+// appendTraits adds those of a Protobuf field, and of all below it. path has the numbers that lead to it.
+func appendTraits(traits []member, path string, f *shred.Field, enums []shred.Enum) []member {
+	traits = append(traits, memberOf(path, fmt.Sprint(f.Name, f.Implicit, f.Default)))
+	if f.Wire == shred.WireEnum && f.Enum < len(enums) {
+		for symbol, number := range enums[f.Enum] {
+			traits = append(traits, memberOf(fmt.Sprint(path, "=", number), symbol))
+		}
+	}
+	for _, inner := range f.Fields {
+		traits = appendTraits(traits, fmt.Sprint(path, ".", inner.Number), inner, enums)
+	}
+	return traits
+}
+
 // addCarried takes a schema in Connect's JSON.
 func (c classes) addCarried(path string, schema map[string]any) {
 	typeName, _ := schema["type"].(string)
@@ -165,6 +198,9 @@ func (c classes) addCarried(path string, schema map[string]any) {
 // appendFilled adds the members of a value that has no nulls. Those that are not declared go by their JSON.
 func (c classes) appendFilled(members []member, path string, value any) []member {
 	if class, isDeclared := c[path]; isDeclared {
+		if _, isNumber := value.(json.Number); isNumber && strings.HasPrefix(class, "bytes") {
+			class += " as a number" // Connect spells a decimal in two ways, under one schema
+		}
 		return append(members, memberOf(path, class))
 	}
 	class := "other"

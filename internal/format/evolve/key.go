@@ -46,6 +46,28 @@ func partsFor(l shred.Layout, s shred.Schema, own shred.Layout) (parts []shred.L
 	return parts, partial
 }
 
+// meaningsIn returns the Meanings of a JSON Schema that Connect wrote. Text has none, since it is spelled in one way.
+func meaningsIn(text string) map[string]string {
+	var schema struct {
+		Properties map[string]struct {
+			Title, Type string
+			Stored      string                 `json:"connect.type"`
+			Parameters  struct{ Scale string } `json:"connect.parameters"`
+		}
+	}
+	_ = json.Unmarshal([]byte(text), &schema) // a member of another form has none
+	meanings := map[string]string{}
+	for name, p := range schema.Properties {
+		if isText := p.Type == "string" && p.Stored == ""; p.Title != "" && !isText {
+			meanings[name] = p.Type + " " + p.Title + " " + p.Parameters.Scale
+		}
+	}
+	if len(meanings) == 0 {
+		return nil
+	}
+	return meanings
+}
+
 // WithKey returns l with a schema for keys, and with the KeyColumn. It leaves the Version to its caller,
 // who must give the one that the result is to have. A header may name the schema by any of the GUIDs.
 func WithKey(l shred.Layout, s shred.Schema, version int, guids ...uuid.UUID) (shred.Layout, error) {
@@ -79,6 +101,9 @@ func WithKey(l shred.Layout, s shred.Schema, version int, guids ...uuid.UUID) (s
 		var titled struct{ Title string }
 		_ = json.Unmarshal([]byte(s.Text), &titled) // without a title it stays empty
 		key.Type += titled.Title
+		if key.OfConnect {
+			key.Meanings = meaningsIn(s.Text)
+		}
 	}
 	if i := slices.IndexFunc(l.Keys, func(k shred.KeySchema) bool { return k.ID == s.ID }); i >= 0 {
 		if had := l.Keys[i]; had.Parts != nil { // it lacked only its names

@@ -41,6 +41,8 @@ type KeySchema struct {
 	Aliases []string `json:"aliases,omitzero"`
 	// OfConnect says that Kafka Connect wrote the schema, and so named it after a table.
 	OfConnect bool `json:"of_connect,omitempty"`
+	// Meanings has what Connect says the members of a JSON key stand for, such as a time in some unit.
+	Meanings map[string]string `json:"meanings,omitempty"`
 	// Layout is that of a table with only this schema. It is nil for JSON, which is text already.
 	Layout *Layout `json:"layout,omitempty"`
 	// Single says that the schema is no record, so that its layout has the one column "value".

@@ -26,3 +26,8 @@ func (s *Set) ForKeys(name shred.SchemaName) *shred.KeySchema {
 	}
 	return &shred.KeySchema{ID: given.ID}
 }
+
+// KeySchemaOf is ForKeys on the current Set.
+func (r *Registry) KeySchemaOf(name shred.SchemaName) *shred.KeySchema {
+	return r.Current().ForKeys(name)
+}

@@ -54,8 +54,8 @@ type floor struct {
 	Truncations []index.Truncation `json:"truncations,omitempty"`
 	// Kinds are the topic's too. The last event of one may leave before the rows that it has put in doubt.
 	Kinds []index.KeyKind `json:"kinds,omitempty"`
-	// Overtaken has the events that count as never sent: see overtake.go.
-	Overtaken erasure.Set `json:"overtaken,omitempty"`
+	// Overtakings has the events that count as never sent: see overtake.go.
+	Overtakings []overtaking `json:"overtakings,omitempty"`
 	// Rows that were committed up to UnsureMs may be buried without being listed. Unsure says why.
 	UnsureMs int64  `json:"unsure_ms,omitempty"`
 	Unsure   string `json:"unsure,omitempty"`
@@ -200,8 +200,8 @@ func (v *view) publishFloor(ctx context.Context, after string, f floor) error {
 		f.UnsureMs = v.floor.UnsureMs
 		f.Unsure = v.floor.Unsure
 	}
-	if f.Overtaken == nil && v.floor != nil {
-		f.Overtaken = v.floor.Overtaken
+	if f.Overtakings == nil && v.floor != nil {
+		f.Overtakings = v.floor.Overtakings
 	}
 	generation := v.Cluster.Generation()
 	f.name = fmt.Sprintf(rankFormat, term, serial+1) + v.Cluster.NewName()

@@ -76,6 +76,8 @@ func (v *view) followTable(ctx context.Context, r *round) error {
 	if err != nil {
 		return err
 	}
+	// An earlier release took no event for overtaken, and the row that one has displaced is in no extract.
+	outdated = outdated || v.stored.IsOutdated() && v.stored.Moved && v.keys.captures
 	v.noteIntact(extents, hasErasureEnded)
 	r.left = leftOf(extents)
 	firsts, lost := map[int32]record.Offset{}, map[int32]int64{}
@@ -140,6 +142,10 @@ func (v *view) followErasures(ctx context.Context, next *index.Latest) (outdated
 		}
 		order, err := r.ReadOrder(ctx, v.Store)
 		if err != nil && !damage.Is(err) {
+			return false, err
+		}
+		isUndone := func(o overtaking) bool { return order.Offsets.Has(o.By.Partition, o.By.Offset) }
+		if err := v.changeOvertakings(ctx, nil, isUndone); err != nil {
 			return false, err
 		}
 		dropped := v.keys.drop(func(at spot) bool { return order.Offsets.Has(at.partition(), at.offset) })

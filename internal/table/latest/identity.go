@@ -84,7 +84,7 @@ func (v *view) storedKinds() (all kinds) {
 	defer done()
 	stored = slices.Clone(stored)
 	for i := range stored {
-		stored[i].Type = reader.Family(stored[i].Type)
+		stored[i].Kind = reader.Renew(stored[i].Kind)
 	}
 	return all.with(stored...)
 }
@@ -140,7 +140,7 @@ func (v *view) doubt(ctx context.Context) (string, error) {
 			if rival, has := v.keys.rivals[at]; found && has && oldest.LastMs <= rival.LastMs {
 				return fmt.Sprintf("it cannot tell whether events with keys of %v have replaced or deleted rows with keys of %v. "+
 					"It returns once no such row is from %s or earlier: delete those rows by their keys or by DeleteRecords, and produce them again. "+
-					"Keys of different things need schemas in different subjects",
+					"Keys of different things need types of different names, or subjects of their own",
 					&rival.Kind, &oldest.Kind, time.UnixMilli(rival.LastMs).UTC().Format(time.RFC3339)), nil
 			}
 		}

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // A keyMaker returns the keys of some schema, by a small number.
@@ -18,10 +21,7 @@ type keyMaker func(w *world) func(id int) string
 func registered(language, text string, body func(id int) string) keyMaker {
 	return func(w *world) func(int) string {
 		must(w.schemas.SetLevel(w.t.Context(), "x-key", "NONE"))
-		draft := schema.Draft{Type: "AVRO", Text: text}
-		if language == "JSON" {
-			draft.Type = "JSON"
-		}
+		draft := schema.Draft{Type: shred.Type(language), Text: text}
 		schemaID := must(w.schemas.Register(w.t.Context(), "x-key", draft)).ID
 		w.growLayout()
 		return func(id int) string { return string([]byte{0, 0, 0, 0, byte(schemaID)}) + body(id) }
@@ -37,6 +37,26 @@ func avroKeys(names, more, moreBytes string) keyMaker {
 func jsonKeys(annotations string) keyMaker {
 	text := `{"type":"object",` + annotations + `,"properties":{"id":{"type":"integer"}}}`
 	return registered("JSON", text, func(id int) string { return fmt.Sprintf(`{"id":%d}`, id) })
+}
+
+// protobufKeys has the fields id and region, of which the second is filled with some bytes.
+func protobufKeys(declarations, region, regionBytes string) keyMaker {
+	text := `syntax = "proto3"; message Key { int32 id = 1; ` + region + ` region = 2; } ` + declarations
+	return registered("PROTOBUF", text, func(id int) string { return string([]byte{0, 8, byte(id)}) + regionBytes })
+}
+
+func timeKeys(unit string) keyMaker {
+	text := `{"type":"object","title":"t.Key","properties":{"id":{"type":"integer","title":"io.debezium.time.` + unit + `","connect.type":"int64"}}}`
+	return registered("JSON", text, func(id int) string { return fmt.Sprintf(`{"id":%d}`, id) })
+}
+
+// keysOfOwnSubject are as RecordNameStrategy registers them.
+func keysOfOwnSubject(name, idType string) keyMaker {
+	return func(w *world) func(int) string {
+		text := `{"type":"record","name":"` + name + `","fields":[{"name":"id","type":"` + idType + `"}]}`
+		schemaID := must(w.schemas.Register(w.t.Context(), name, schema.Draft{Type: shred.Avro, Text: text})).ID
+		return func(id int) string { return string([]byte{0, 0, 0, 0, byte(schemaID), byte(2 * id)}) }
+	}
 }
 
 // carriedKeys takes the format of the payload.
@@ -72,17 +92,31 @@ func TestTheKeysOfTwoSchemasAreTheSameOrApartOrElseLoadsFail(t *testing.T) {
 		"Connect's JSON and Avro":  {inConnect, inAvro, same},
 		"a member that stays null": {inAvro, avroKeys(`"name":"t.Key"`, region, "\x00"), same},
 
-		"another record": {inAvro, avroKeys(`"name":"t.Driver"`, "", ""), apart},
-		"another table":  {inConnect, carriedKeys("u.Key", `{"type":"int32","field":"id"}`, `{"id":%d}`), apart},
+		"a further symbol": {protobufKeys("enum E { Z = 0; EU = 1; }", "E", "\x10\x01"), protobufKeys("enum E { Z = 0; EU = 1; US = 2; }", "E", "\x10\x01"), same},
+
+		"another subject": {keysOfOwnSubject("t.Key", "int"), keysOfOwnSubject("u.Key", "int"), apart},
+		"another record":  {inAvro, avroKeys(`"name":"t.Driver"`, "", ""), apart},
+		"another table":   {inConnect, carriedKeys("u.Key", `{"type":"int32","field":"id"}`, `{"id":%d}`), apart},
 		"another table in Avro": {
 			avroKeys(`"name":"t.Key","connect.name":"t.Key"`, "", ""), avroKeys(`"name":"u.Key","connect.name":"u.Key"`, "", ""), apart,
 		},
 
-		"another title":           {inJSON, jsonKeys(`"title":"A person's key"`), unknown},
-		"another namespace":       {inAvro, avroKeys(`"name":"u.Key"`, "", ""), unknown},
-		"a member that is filled": {inAvro, avroKeys(`"name":"t.Key"`, region, "\x02\x04eu"), unknown},
-		"another column":          {inConnect, carriedKeys("t.Key", `{"type":"int32","field":"no"}`, `{"no":%d}`), unknown},
-		"text":                    {inConnect, carriedKeys("t.Key", `{"type":"string","field":"id"}`, `{"id":"%d"}`), unknown},
+		"another title":                {inJSON, jsonKeys(`"title":"A person's key"`), unknown},
+		"another namespace":            {inAvro, avroKeys(`"name":"u.Key"`, "", ""), unknown},
+		"a member that is filled":      {inAvro, avroKeys(`"name":"t.Key"`, region, "\x02\x04eu"), unknown},
+		"another column":               {inConnect, carriedKeys("t.Key", `{"type":"int32","field":"no"}`, `{"no":%d}`), unknown},
+		"text":                         {inConnect, carriedKeys("t.Key", `{"type":"string","field":"id"}`, `{"id":"%d"}`), unknown},
+		"another symbol":               {protobufKeys("enum E { Z = 0; EU = 1; }", "E", "\x10\x01"), protobufKeys("enum E { Z = 0; EUROPE = 1; }", "E", "\x10\x01"), unknown},
+		"an optional field":            {protobufKeys("", "int32", ""), protobufKeys("", "optional int32", ""), unknown},
+		"another unit":                 {timeKeys("Timestamp"), timeKeys("MicroTimestamp"), unknown},
+		"a version in its own subject": {keysOfOwnSubject("t.Key", "int"), keysOfOwnSubject("t.Key", "long"), unknown},
+		"bytes": {
+			registered("AVRO", `"string"`, func(id int) string { return fmt.Sprint("\x02", id) }), registered("AVRO", `"bytes"`, func(id int) string { return fmt.Sprint(id) }), unknown,
+		},
+		"another language, name and type": {inAvro, carriedKeys("u.Key", fmt.Sprintf(decimal, 0), `{"id":"AAA%d"}`), unknown},
+		"a decimal as a number": {
+			carriedKeys("t.Key", fmt.Sprintf(decimal, 0), `{"id":"AAA%d"}`), carriedKeys("t.Key", fmt.Sprintf(decimal, 0), `{"id":%d}`), unknown,
+		},
 		"another scale": {
 			carriedKeys("t.Key", fmt.Sprintf(decimal, 0), `{"id":"AAA%d"}`), carriedKeys("t.Key", fmt.Sprintf(decimal, 2), `{"id":"AAA%d"}`), unknown,
 		},
@@ -188,6 +222,59 @@ func TestAChangeThatIsCommittedAfterItsSuccessorInAnotherPartitionDoesNotCount(t
 			})
 		})
 	}
+}
+
+func TestAnOvertakenChangeCountsAgainOnceItsSuccessorIsErased(t *testing.T) {
+	play(t, 1, 2, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.capture(0, "deleted", "c", "a", 1)
+		w.capture(1, "deleted", "c", "a", 5)
+		w.capture(1, "made", "d", "a", 6)
+		w.capture(0, "deleted", "d", "a", 3)
+		w.capture(0, "made", "c", "a", 4)
+		w.produce(0)
+		w.expectKeys("the start", "deleted")
+		w.erase(false, func(e *tablefile.Event) bool { return e.Partition == 1 && e.Key != nil })
+		w.expectKeys("the erasure", "made")
+	})
+}
+
+func TestAnOvertakenRowThatAnEarlierEditionKeptLeaves(t *testing.T) {
+	play(t, 1, 2, func(w *world) {
+		stop := w.start(w.Catalog, w.Store, 1<<20)
+		w.capture(0, "deleted", "d", "a", 2)
+		w.capture(1, "deleted", "c", "a", 1)
+		w.produce(0)
+		w.expectKeys("the start")
+		time.Sleep(time.Minute)
+		stop()
+		f := must((&view{Keeper: w.keeper.Load(), topic: w.x.ID}).readFloor(w.t.Context(), w.stored().Floor))
+		f.Overtakings = nil
+		w.Must(w.Store.Put(w.t.Context(), index.FloorFolder(w.x.ID)+f.name, floorFormat.Marshal(f)))
+		w.asOfFirstEdition(func(e *tablefile.Event) bool { return e.Key != nil && e.Partition == 1 })
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.expectKeys("the upgrade")
+	})
+}
+
+func TestKindsThatWereNotedUnderAnEarlierReleasesLayoutLearnThatTheyAreOfTables(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		stop := w.start(w.Catalog, w.Store, 1<<20)
+		w.put(0, avroKeys(`"name":"t.Key","connect.name":"t.Key"`, "", "")(w)(1), 1)
+		w.put(0, avroKeys(`"name":"u.Key","connect.name":"u.Key"`, "", "")(w)(1), 2)
+		w.writeTo(0, avroKeys(`"name":"v.Key","connect.name":"v.Key"`, "", "")(w)(1), nil)
+		w.produce(0)
+		w.expectValues("the start", "1", "2")
+		stop()
+		stored := w.stored()
+		for i := range stored.Kinds {
+			stored.Kinds[i].OfTable = false
+		}
+		must(w.Catalog.Commit(w.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(index.LatestKey(w.x.ID), stored.Encode())}}))
+		w.start(w.Catalog, w.Store, 1<<20)
+		time.Sleep(time.Minute)
+		w.expectValues("the new layout", "1", "2")
+	})
 }
 
 // compactDeletes takes the tombstones, and the deletes before them.

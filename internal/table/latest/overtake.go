@@ -13,10 +13,47 @@ import (
 	"sync"
 
 	"github.com/tarnhq/tarn/internal/format/change"
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
+
+// An overtaking is an event that was committed after a successor. It counts again if that is erased.
+type overtaking struct {
+	Late position `json:"late"`
+	By   position `json:"by"`
+}
+
+type position struct {
+	Partition int32         `json:"p"`
+	Offset    record.Offset `json:"o"`
+}
+
+func (s spot) position() position { return position{s.partition(), s.offset} }
+
+func lateIn(overtakings []overtaking) erasure.Set {
+	var ranges []erasure.Range
+	for _, o := range overtakings {
+		ranges = append(ranges, erasure.Range{Partition: o.Late.Partition, First: o.Late.Offset, End: o.Late.Offset + 1})
+	}
+	return erasure.NewSet(ranges...)
+}
+
+// changeOvertakings publishes the floor with some more, and without those that have ended, if that is any change.
+func (v *view) changeOvertakings(ctx context.Context, more []overtaking, hasEnded func(overtaking) bool) error {
+	var f floor
+	if v.floor != nil {
+		f = *v.floor
+	}
+	kept := slices.DeleteFunc(append([]overtaking{}, f.Overtakings...), hasEnded)
+	if len(more) == 0 && len(kept) == len(f.Overtakings) {
+		return nil
+	}
+	f.Overtakings = append(kept, more...)
+	v.rules.overtaken = lateIn(f.Overtakings)
+	return v.publishFloor(ctx, v.floorName(), f)
+}
 
 // A contest has the keys that were in two partitions at about the same time, and the commit times between which they were.
 type contest struct {
@@ -67,26 +104,19 @@ func (v *view) findOvertaken(ctx context.Context, sightings [][]sighting) error 
 	if err != nil {
 		return err
 	}
-	var ranges []erasure.Range
+	var found []overtaking
 	for key, events := range contenders {
-		for _, late := range overtakenAmong(events) {
-			ranges = append(ranges, erasure.Range{Partition: late.partition(), First: late.offset, End: late.offset + 1})
+		for late, by := range overtakenAmong(events) {
+			if !v.rules.isOvertaken(late) {
+				found = append(found, overtaking{late.position(), by.position()})
+			}
 			v.keys.dropIf(key, func(row spot) bool { return row == late })
 			if v.keys.tombstones[key] == late {
 				delete(v.keys.tombstones, key)
 			}
 		}
 	}
-	if len(erasure.NewSet(ranges...).Without(v.rules.overtaken)) == 0 {
-		return nil
-	}
-	v.rules.overtaken = erasure.NewSet(append(ranges, v.rules.overtaken...)...)
-	var f floor
-	if v.floor != nil {
-		f = *v.floor
-	}
-	f.Overtaken = v.rules.overtaken.From(v.keys.firsts())
-	return v.publishFloor(ctx, v.floorName(), f)
+	return v.changeOvertakings(ctx, found, func(o overtaking) bool { return o.Late.Offset < v.keys.first(o.Late.Partition) })
 }
 
 func (v *view) contendersIn(ctx context.Context, c contest) (map[keyHash][]contender, error) {
@@ -119,8 +149,9 @@ func (v *view) contendersIn(ctx context.Context, c contest) (map[keyHash][]conte
 	return contenders, nil
 }
 
-// overtakenAmong returns those of one key's events that were committed after a successor.
-func overtakenAmong(events []contender) (overtaken []spot) {
+// overtakenAmong returns those of one key's events that were committed after a successor, each with that.
+func overtakenAmong(events []contender) (overtaken map[spot]spot) {
+	overtaken = map[spot]spot{}
 	slices.SortFunc(events, func(a, b contender) int { return a.compare(b.spot) })
 	last := map[int32]contender{} // in each partition so far
 	for _, e := range events {
@@ -130,7 +161,7 @@ func overtakenAmong(events []contender) (overtaken []spot) {
 		for partition, other := range last {
 			isKnown := e.place.Origin.Table != "" && e.place.Origin.Table == other.place.Origin.Table
 			if partition != e.partition() && isKnown && comesBefore(e.place, other.place) {
-				overtaken = append(overtaken, e.spot)
+				overtaken[e.spot] = other.spot
 				break
 			}
 		}

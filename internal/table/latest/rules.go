@@ -39,9 +39,10 @@ func (r rules) isOvertaken(event spot) bool { return r.overtaken.Has(event.parti
 
 // readers are those of one layout. Each may have compiled it, so they are kept.
 type readers struct {
-	version    int
-	keySchemas int // with their aliases
-	idle       sync.Pool
+	version       int
+	keySchemas    int                                     // rises whenever more is known of them
+	findKeySchema func(shred.SchemaName) *shred.KeySchema // may be nil
+	idle          sync.Pool
 }
 
 // An eventReader is for one goroutine.
@@ -62,9 +63,9 @@ func (v *view) adoptLayout(ctx context.Context) error {
 	if v.Schemas != nil {
 		find = v.Schemas.LayoutOf
 	}
-	// Unless values are kept whole, a fold has put the schemas of its events into the layout.
+	// The layout lacks the schemas of values that are kept whole, and of keys from other subjects.
 	hasNews := len(v.table.Proposals) > 0 || !v.stored.Covers(v.table.Root)
-	if find != nil && layout.Whole && hasNews {
+	if find != nil && hasNews {
 		if err := v.Schemas.Sync(ctx); err != nil {
 			return err
 		}
@@ -74,11 +75,22 @@ func (v *view) adoptLayout(ctx context.Context) error {
 		return nil
 	}
 	// Keys that went by their bytes may have a value now.
-	keySchemas := len(slices.DeleteFunc(slices.Clone(layout.Keys), func(k shred.KeySchema) bool { return k.Type == "" })) + aliasesOf(layout)
+	keySchemas := aliasesOf(layout)
+	for _, k := range layout.Keys {
+		if k.Type != "" {
+			keySchemas++
+		}
+		if k.Aliases != nil { // an earlier release's has learned the rest of its names
+			keySchemas++
+		}
+	}
 	if before != nil && before.keySchemas != keySchemas {
 		v.forget()
 	}
 	v.rules.readers = &readers{version: layout.Version, keySchemas: keySchemas}
+	if v.Schemas != nil {
+		v.rules.readers.findKeySchema = v.Schemas.KeySchemaOf
+	}
 	v.rules.readers.idle.New = func() any { return &eventReader{change.NewReader(layout, find), newKeyReader(layout)} }
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/change"
+	"github.com/tarnhq/tarn/internal/format/eventkey"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
@@ -171,6 +172,9 @@ func (v *view) sight(ctx context.Context, by rules, p *piece) (sightings []sight
 			if !hasSampled && e.Value != nil {
 				hasSampled = true
 				p.captures = reader.OriginOf(e).Table != ""
+			}
+			if s.kind == nil {
+				s.kind = reader.KindOfFramed(e.Key, eventkey.HeaderOf(e.Headers), by.readers.findKeySchema)
 			}
 			if s.kind == nil && p.captures && e.Value != nil {
 				s.kind = reader.KindOfPlain(e.Key, func() string { return reader.OriginOf(e).Table })

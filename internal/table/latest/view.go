@@ -307,7 +307,7 @@ func (v *view) load(ctx context.Context) error {
 	v.rules.truncations = v.truncations()
 	v.rules.overtaken = nil
 	if v.floor != nil {
-		v.rules.overtaken = v.floor.Overtaken
+		v.rules.overtaken = lateIn(v.floor.Overtakings)
 	}
 	v.keys = newKeys(v.stored.Ends, v.stored.DeletedMs)
 	v.keys.kinds = v.storedKinds()
