@@ -33,8 +33,10 @@ A captured topic of several partitions remembers tombstones for six minutes. Com
 - Changes that kept a member's class or shared no member went unseen: a Protobuf symbol or `optional`, a unit of time in a JSON Schema, a decimal as a number, or a new name together with a new type.
 - Keys that go by their bytes though they name a schema, as under `RecordNameStrategy`, had no kind. They have one now, so a second version of their type fails loads. It could be right, but a hash must not depend on a registry that may lag or forget.
 - An overtaken event stayed away after its successor was erased. The floor now lists both.
+- A tombstone whose delete had been compacted away had no place in the order. It now goes by its timestamp.
 - After the upgrade, an overtaken row stayed, so a captured topic whose keys have moved is rebuilt. And two tables' Avro keys were in doubt for good, since their kinds were noted before the layout knew that Connect had named them.
 
-**Left.** An overtaken event stays away if its successor is lost from the bucket. A key of exactly eight bytes that names a schema of another subject is taken for a long.
+**Left.** [A change that is over five minutes late](../../docs/reference/known-issues/wrong-latest-takes-a-very-late-change-for-the-last.md) still wins. Its timestamp could say how far back to look, but a mirrored topic's are all old, and each batch would read the history. Stored tombstones would end it.
+An overtaken event stays away if its successor is lost from the bucket. A key of exactly eight bytes that names a schema of another subject is taken for a long.
 
 **Tests.** `latest/identity_test.go`, and `TestARebuildRevivesNoKeyOfOnePartitionThatAloneCarriesItsSchema`.

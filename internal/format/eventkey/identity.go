@@ -14,6 +14,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -299,8 +300,9 @@ func (r *Identifier) KindOfFramed(key, header []byte, registry func(shred.Schema
 		return nil
 	}
 	if own := r.find(name); own != nil {
-		if own.Layout == nil || len(own.Layout.Plans) > 0 {
-			return nil // the key does not fit it
+		// Bare bytes are not decoded if they may begin with their length. Any other key does not fit its schema.
+		if !own.Single || len(own.Layout.Typed) != 1 || own.Layout.Typed[0].Kind != column.Binary {
+			return nil
 		}
 		return r.kindByBytes(r.registered[own], withoutLanguage(own.Type), "")
 	}

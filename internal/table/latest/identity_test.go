@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/change"
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -13,6 +14,8 @@ import (
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A keyMaker returns the keys of some schema, by a small number.
@@ -112,6 +115,9 @@ func TestTheKeysOfTwoSchemasAreTheSameOrApartOrElseLoadsFail(t *testing.T) {
 		"a version in its own subject": {keysOfOwnSubject("t.Key", "int"), keysOfOwnSubject("t.Key", "long"), unknown},
 		"bytes": {
 			registered("AVRO", `"string"`, func(id int) string { return fmt.Sprint("\x02", id) }), registered("AVRO", `"bytes"`, func(id int) string { return fmt.Sprint(id) }), unknown,
+		},
+		"bytes with their length": {
+			registered("AVRO", `"string"`, func(id int) string { return fmt.Sprint("\x02", id) }), registered("AVRO", `"bytes"`, func(id int) string { return fmt.Sprint("\x02", id) }), unknown,
 		},
 		"another language, name and type": {inAvro, carriedKeys("u.Key", fmt.Sprintf(decimal, 0), `{"id":"AAA%d"}`), unknown},
 		"a decimal as a number": {
@@ -236,6 +242,38 @@ func TestAnOvertakenChangeCountsAgainOnceItsSuccessorIsErased(t *testing.T) {
 		w.expectKeys("the start", "deleted")
 		w.erase(false, func(e *tablefile.Event) bool { return e.Partition == 1 && e.Key != nil })
 		w.expectKeys("the erasure", "made")
+	})
+}
+
+func TestATombstoneWithoutItsDeleteGoesByTheTimeAtWhichItWasSent(t *testing.T) {
+	at := func(partition int32, commitMs, sentMs int64, origin change.Origin) contender {
+		e := &tablefile.Event{Partition: partition, CommitMillis: commitMs}
+		e.Timestamp = sentMs
+		isNull := origin == change.Origin{}
+		return contender{spot: spotOf(e), place: placeOf(e, origin), deletes: isNull, isNull: isNull}
+	}
+	row := at(1, 2000, 1900, change.Origin{Table: "a", LSN: 6})
+	for sentMs, want := range map[int64]int{1800: 1, 2900: 0} {
+		if got := overtakenAmong([]contender{row, at(0, 3000, sentMs, change.Origin{})}); len(got) != want {
+			t.Errorf("sent at %d, these are overtaken: %v", sentMs, got)
+		}
+	}
+}
+
+func TestAChangeThatIsCommittedLongAfterItsSuccessorDoesNotCount(t *testing.T) {
+	tier.Slow(t)
+	play(t, 1, 2, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.capture(0, "deleted", "d", "a", 2)
+		w.produce(0)
+		time.Sleep(maxReordering)
+		w.capture(1, "deleted", "c", "a", 1)
+		w.produce(0)
+		var err error
+		if rows := w.shown(); len(rows) > 0 {
+			err = fmt.Errorf("latest has %q", rows)
+		}
+		knownbug.Shows(w.t, err)
 	})
 }
 

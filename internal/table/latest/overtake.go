@@ -149,6 +149,12 @@ func (v *view) contendersIn(ctx context.Context, c contest) (map[keyHash][]conte
 	return contenders, nil
 }
 
+// areOfOneTable trusts a tombstone whose delete has been compacted away. The time at which it was sent then tells its order.
+func areOfOneTable(a, b contender) bool {
+	ofA, ofB := a.place.Origin.Table, b.place.Origin.Table
+	return ofA != "" && (ofA == ofB || ofB == "" && b.isNull) || ofB != "" && ofA == "" && a.isNull
+}
+
 // overtakenAmong returns those of one key's events that were committed after a successor, each with that.
 func overtakenAmong(events []contender) (overtaken map[spot]spot) {
 	overtaken = map[spot]spot{}
@@ -159,8 +165,7 @@ func overtakenAmong(events []contender) (overtaken map[spot]spot) {
 			e.place.Origin = before.place.Origin
 		}
 		for partition, other := range last {
-			isKnown := e.place.Origin.Table != "" && e.place.Origin.Table == other.place.Origin.Table
-			if partition != e.partition() && isKnown && comesBefore(e.place, other.place) {
+			if partition != e.partition() && areOfOneTable(e, other) && comesBefore(e.place, other.place) {
 				overtaken[e.spot] = other.spot
 				break
 			}
