@@ -59,7 +59,8 @@ One run each, with the whole cluster on two cores of a busy machine.
 | A refresh with an update of every thousandth key, three times | 3.8, 6.2, 5.2 s | 3.8, 2.6, 3.5 s |
 | 30 topics of 24 MB switched on at once, with 640 MiB | 879 MiB | 525 MiB, of which 521 were reached before |
 
-20 GB and 500 topics have not been run.
+Independent testing then played two bugs at their first size: sixty topics took 817 MiB of 1,024, where they had taken 1,700, and 700 updates of 2 GB of rows were followed.
+A compactor that was killed after writing 17,700 of 25,000 large rows wrote 13,100 more. 20 GB and 500 topics have not been run.
 
 ## The model
 
@@ -75,6 +76,7 @@ At once it found that a rebuild of a compacted topic began again after each rest
 | Erasing a key's last row or a tombstone alone reads the whole history | The row before could be anywhere. Take the erased keys from the root before, as `mayHaveADelete` does, and scan for just those. That saves the writing, and only an index of keys saves the reading |
 | After losing both the floor and the key, one idle row keeps loads failing. `tarn check` does not report a lost floor | Put the copy into the table's root, which backups have. The committer must then commit for a new floor alone, since the last departure's burial comes after the last commit |
 | Spread updates that take over ten seconds to write keep loads failing for as long as they go on | Position deletes. The stale lists are those, but for their format |
+| [A change that is over five minutes late](bugs/latest-splits-a-key-whose-schema-is-renamed.md) wins over its successor | Store tombstones, with their places in the database's order |
 | A restart reads all extracts before it goes on | Store each one's key hashes beside it. That needs a stored seed |
 | A rebuild is refused if the history ever had too many live keys at once | Read it in several passes, by the keys' hash |
 | A burial's departed keys, up to a million, and the footers of extracts are in no budget | Reserve the first from the room for keys |
