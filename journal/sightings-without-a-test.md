@@ -13,6 +13,7 @@ The README repeats this list, worst first. Those with no link are told below.
 - After a restore, and once in a group of KIP-848, consumers did not get some events within 90 s
 - With the newest offset records and log objects lost, a restore can lose a confirmed transaction, or leave part of one only in salvage ([runs](runs-transactions.md))
 - A restore from an old file only salvages the unfolded events of newer topics, without their offsets
+- An erasure does not judge a row that reaches its subquery's table between its two queries ([note](bugs/an-erasure-trusts-a-subquery.md))
 - If an erasure's order has lost both copies, a restore says so, but goes on
 - A restore withholds all unknown topics from salvage if an erasure or a deletion of level 6 may concern them
 - One wrong `--log-endpoints` value, or nodes with different `--log-zones`, can leave an event in one zone only ([note](bugs/log-buckets-at-another-address.md))
@@ -26,6 +27,8 @@ The README repeats this list, worst first. Those with no link are told below.
 - Switching `latest` on shows a deleted key, if its tombstone has already left another partition ([floor](latest-floor.md))
 - A schema id from another registry that matches one of the topic's gives wrong columns, with no error ([values](values-without-a-frame.md))
 - Inferred ids sort as text, and a large JSON integer stays out of sums after Avro declares it long ([names](an-oracle-for-names.md))
+- Filters on a float that was widened before the upgrade can be wrong until its backfill ends, and in older snapshots ([note](bugs/retyped-numbers.md))
+- `latest` keeps an overtaken change away if its successor is lost, and takes some keys of eight bytes for a long ([note](bugs/latest-splits-a-key-whose-schema-is-renamed.md))
 - A running streaming read keeps a retyped field's old column, which lacks some values ([manual](../docs/use/schema-evolution.md))
 - Above 512 topics, time travel is up to a minute stale, and the metric of lag leaves out 75 s ([resting](resting-tables.md))
 - When a cell splits or a seat is swapped, a producer without idempotence can be reordered, or doubled ([note](slow-brokers-stay-listed.md))
@@ -95,6 +98,8 @@ At a load of 300 to 420, `TestFranzGosOwnTests` with the race detector failed in
 
 - The random history of schemas with seed 113 fails by a gap in its judge. A Protobuf record `price` is renamed `place`, gets other members, and becomes an Avro string. No decoder reads the old row, and it shows its own record
   as exact text, as the rule allows. The judge first drops a member whose name the later record has under another number.
+- A rebuild of `latest` is refused if its history ever had too many live keys, and a burial's keys are in no budget of memory ([steps](latest-in-steps.md#what-is-left)).
+- A seat whose machine chokes its consumers, but not its uploads, keeps its seat ([moves](moves-that-can-help.md)).
 - A user who is granted `__consumer_offsets` by name sees all groups' and topics' names, as on Kafka. A client that makes its connections look slow bears on avoiding a broker.
 - A restore from an old file only salvages the unfolded events of newer topics and partitions, and calls compacted offsets lost.
 - An idle cluster notices lost backups only after five minutes, and `tarn check` does not report them.

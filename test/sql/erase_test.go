@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/table/query"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -266,4 +267,26 @@ func TestEraseTakesKeysByTheirValuesAndFailsIfAnyMayBeLeft(t *testing.T) {
 	if got := fmt.Sprint(left); got != "[5 6 7 8 9 10 11 12 13 14]" {
 		t.Errorf("the stream has the offsets %s", got)
 	}
+}
+
+func TestAnErasuresSubqueryOnItsOwnTopicTakesNobodyElsesEvents(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, StoreProfile: "none"})
+	c.CreateTopic("orders", 1)
+	s, client := open(t, c, query.Config{}), c.Client()
+	for _, value := range []string{`{"buyer":"ana","phone":"17"}`, `{"buyer":"bo","phone":"017"}`, `{"buyer":"bo","phone":"99"}`} {
+		harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: []byte(value)}).FirstErr())
+	}
+	s.await("orders", 3)
+
+	selected, err := s.Select(t.Context(), "orders", "buyer IN (SELECT buyer FROM live.orders WHERE phone = 17)")
+	var verdict error
+	switch taken := spellOffsets(selected.Sure); {
+	case err != nil && !strings.Contains(err.Error(), "cannot judge"):
+		t.Fatal(err)
+	case err == nil && taken != "0":
+		verdict = fmt.Errorf("it takes the offsets %s, and only 0 is ana's", taken)
+	}
+	knownbug.Shows(t, verdict)
 }

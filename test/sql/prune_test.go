@@ -210,3 +210,39 @@ var shapes = []string{
 	"SELECT column_name, min, max FROM (SUMMARIZE SELECT n, s FROM parcels)",
 	`SELECT "true", "false" FROM (PIVOT (SELECT n > 60 AS high FROM parcels) ON high)`,
 }
+
+func TestFiltersOnAWidenedFloatAgreeWithItsCells(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, StoreProfile: "none"})
+	c.CreateTopic("rates", 1)
+	registry, err := sr.NewClient(sr.URLs(c.Info().Registry))
+	harness.Must(t, err)
+	s, client := open(t, c, query.Config{}), c.Client()
+	send := func(kind string, value []byte) {
+		schema := sr.Schema{Schema: `{"type": "record", "name": "Rate", "fields": [{"name": "f", "type": "` + kind + `"}]}`}
+		id, err := registry.RegisterSchema(t.Context(), "rates-value", schema, -1, -1)
+		harness.Must(t, err)
+		framed := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(id)), value...)
+		harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "rates", Value: framed}).FirstErr())
+	}
+	for _, f := range []float32{0.1, 0.5, 0} {
+		send("float", binary.LittleEndian.AppendUint32(nil, math.Float32bits(f)))
+	}
+	s.await("rates", 3)
+	send("double", binary.LittleEndian.AppendUint64(nil, math.Float64bits(0.1)))
+
+	// The name is withheld until the backfill has ended.
+	harness.Eventually(t, func() error {
+		got, _, err := s.try("SELECT count(f), min(typeof(f)) FROM tables.rates")
+		if err == nil && got != "4|DOUBLE" {
+			return fmt.Errorf("the table has %s", got)
+		}
+		return err
+	})
+	for _, namespace := range []string{"tables", "live"} {
+		for condition, want := range map[string]string{"f = 0.1": "1", "f <> 0.1": "3", "f > 0.1": "2", "f <= 0.1": "2", "f = 0.1::FLOAT": "1"} {
+			s.want("SELECT count(*) FROM "+namespace+".rates WHERE "+condition, want)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A page has few rows where events are large. Its values may then be mostly distinct, and yet be all that later pages have.
@@ -58,4 +59,23 @@ func TestKeptTextIsAsSmallAsTheSearchMakesIt(t *testing.T) {
 			t.Errorf("%s: %d bytes where zstd takes %d", name, size, searched)
 		}
 	}
+}
+
+// Arrow has no way to read DELTA_LENGTH_BYTE_ARRAY into a dictionary.
+func TestArrowCanReadAColumnOfManyStringsAsCategorical(t *testing.T) {
+	const pages, rows, distinct = 4, 20_000, 10_000
+	random := rand.New(rand.NewPCG(1, 0))
+	w := must(NewWriter(Layout{}))
+	for i := range pages * rows {
+		n := random.Uint64N(distinct)
+		check(t, w.Add(0, record.Offset(i), 0, &record.Record{Key: fmt.Appendf(nil, "%016x%016x", cellHash(1, n), cellHash(2, n))}))
+		if i%rows == rows-1 {
+			w.endGroup()
+		}
+	}
+	var verdict error
+	if encodings := w.file.open.chunks[keyLeaf].encodings; slices.Contains(encodings, format.DeltaLengthByteArray) {
+		verdict = fmt.Errorf("the pages have the encodings %v", encodings)
+	}
+	knownbug.Shows(t, verdict)
 }

@@ -2,6 +2,7 @@ package tablefile
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"math/big"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	pinned "github.com/tarnhq/tarn/test/golden"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // Engines round a filter's constant to the type that a file has, so no file may have floats under a double's name.
@@ -133,4 +135,22 @@ func TestAStoredFillReadsAnIntegerAsItsNewestType(t *testing.T) {
 	x.layout = Layout{}
 	check(t, json.Unmarshal(pinned.File(t, "read-as-v6.layout", made), &x.layout))
 	x.fold("\x01\x00\x08\x85\x80\x80\x80\x10").want("n", "long: 5")
+}
+
+func TestTheRetypedKeysOfAProtobufMapAreWhatItsDecoderGives(t *testing.T) {
+	// One entry, whose key is 2^32 + 5.
+	x := newNamedTable(t, protobufVersion("map<int64, int32> m = 1;")).fold("\x01\x00\x0a\x08\x08\x85\x80\x80\x80\x10\x10\x07").
+		register(protobufVersion("map<uint32, int32> m = 1;")).backfill()
+	shown, _ := x.layout.Shown(x.layout.Naming(progressOf(x.layout, x.files, x.outgrown)))
+	var verdict error
+	// A name that is withheld gives no wrong answer.
+	if i := slices.IndexFunc(shown, func(c column.Column) bool { return c.Name == "m" }); i >= 0 {
+		data := x.files[0].data
+		footer := must(Open(data))
+		b := must(decoders.New().(*decoder).decode(footer, 0, footer.Groups[0].Of(data)))
+		if keys := b.vectors[b.tree.Node(shown[i].Children[0].ID).Lo].Numbers; len(keys) != 1 || keys[0] != 5 {
+			verdict = fmt.Errorf("the keys are %v, and the decoder gives 5", keys)
+		}
+	}
+	knownbug.Shows(t, verdict)
 }

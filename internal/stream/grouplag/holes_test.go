@@ -1,12 +1,14 @@
 package grouplag
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestLagInTimeIsThatOfTheFirstEventAfterAnyHoles(t *testing.T) {
@@ -75,4 +77,31 @@ func TestHolesThatHaveExpiredAreNotCountedAsUnreadEvents(t *testing.T) {
 			expire(6, 5)
 		})
 	}
+}
+
+func TestHolesThatExpireBeforeLaterEventsAreNotCountedAsUnread(t *testing.T) {
+	var verdict error
+	simulate(t, 1, func(w *world) {
+		orders := w.filled("orders", 1)
+		w.Skip(orders, 2, hole.LostCatalog)
+		w.commit("g", orders, 1)
+		w.Propose(orders)
+		w.Commit(orders)
+		w.Produce(orders)
+		w.Propose(orders)
+		w.Commit(orders)
+
+		root := w.Table(orders).Root
+		edit := index.NewReader(w.Store, 1<<20).Edit(orders, root, w.Cluster.NewName)
+		must(edit.DropOldest(w.Context(), root.Bands()[0], 1, func(*index.Node) bool { return true }))
+		must(w.Catalog.Commit(w.Context(), root.Swap(orders.ID, must(edit.Write(w.Context())), nil)))
+		d := w.describe("g")
+		if d.Partitions[0].Start != 3 {
+			w.Fatalf("got %+v, want the start at 3", d.Partitions[0])
+		}
+		if d.Expired > 0 {
+			verdict = fmt.Errorf("a group that has missed no event is said to have lost %d", d.Expired)
+		}
+	})
+	knownbug.Shows(t, verdict)
 }

@@ -1,12 +1,14 @@
 package latest
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -15,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -239,6 +242,24 @@ func TestLoadsResumeByThemselvesAfterAllFloorsAreLost(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		_, err := w.loader.Latest(w.t.Context(), w.x.ID)
 		knownbug.Shows(w.t, err)
+	})
+}
+
+func TestACheckReportsALostFloorThatFailsLoads(t *testing.T) {
+	play(t, 1, far+1, func(w *world) {
+		w.orphan()()
+		w.loseFloors()
+		w.loseKey()
+		w.start(w.Catalog, w.Store, 1<<20)
+		time.Sleep(time.Minute)
+		w.expectCannotTell("lost or damaged")
+
+		var verdict error
+		report := must(check.Run(w.t.Context(), check.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Depth: check.Files}))
+		if report.Violations == 0 {
+			verdict = errors.New("the check finds nothing")
+		}
+		knownbug.Shows(w.t, verdict)
 	})
 }
 
