@@ -44,3 +44,40 @@ Each weaker test was then given its strict form, and both promises their words b
 | Upgrades, fixtures and signatures | They gain a release and checks, or change no assertion |
 | The suite | Tests get CPUs for their peak, as planned. Nothing is retried, and a survey passes nothing |
 | A tester's soak of recovery | It waits for `hidden` before it judges an erasure, which is when the manual's promise begins. It judges even if the wait fails, and does not wait after a restore. It only prints a failed wait |
+
+## From `77ba9b62` to `7d321178`
+
+**A language model made these verdicts too,** and wrote none of the changes. It read every removed or changed line of the tests, and ran only those that it gave a strict form. The text of the promises differs in 27 and 116 alone.
+
+### Weaker
+
+| Test | The change | Was the old one wrong? | What was done |
+|---|---|---|---|
+| All tests of `table/latest` | A step writes one extract, so none ran with a compactor's own steps | No | The model's six seeds run both ways: `TestLatestHasEachKeysLastRowThoughAStepWritesManyExtracts` |
+| The two tests of rows that leave while `latest` is too large | They waited a second, so that the refusal came before the tombstone | No. Each passed over 100 runs without that | The wait is gone |
+| `TestPruningAndSchemaChanges`, `TestEnginesReadTypedValuesAcrossASchemaChangeAndAMerge` | Their float is no longer widened. The script of that bug went too, so no query met such a column | Yes: the backfill replaces the files that they are about | `TestFiltersOnAWidenedFloatAgreeWithItsCells` asks `tarn sql`. **No test asks a stock engine** |
+| Three tests of seats whose consumers lag | The same scene must now convict nobody | Perhaps: [that rule swapped healthy seats](moves-that-can-help.md), and the scene cannot tell whose fault the lag is | Left. A seat that is slow only for its consumers is no longer found, which bears on promise 109, and is [listed](sightings-without-a-test.md#understood) |
+| kafka-python's commit after a kill | The script's fault is now a cut, which still shows the bug | It could no longer be expected to fail | Left. The kill is a flag that no test gives, so only the simulation guards its fix, with that client's requests |
+
+### Promises
+
+| Promise | Verdict |
+|---|---|
+| 27, 116 | **Right as a limit.** 116 had this exception already, and 27 now links to it. A commit that waits for no bucket cannot outlive the catalog and its coordinator, the setting is off by default, and its test stays. The list of losses is one shorter by this, and not by a fix |
+| 143 | Its words are the same. The manual allows more failures, for keys that may have changed, where rows were wrong before |
+
+### As strict
+
+| Tests | Why |
+|---|---|
+| A failure of `latest` | Extracts may remain, since they are kept up meanwhile. Twenty loads must fail, where one had to |
+| A damaged floor, and rows that leave while there is no room | They demand the right rows where those are now known, and the old failure where they are not |
+| A renamed column of the key | It was expected to fail. It now demands a failed load, which promise 143 allows |
+| The erasure of a row that `latest` lacks | It was expected to fail. The fixed case counts the rows read, and the open one is still expected to fail |
+| Expiry without a compactor | It moved to the simulation, with the same retention, pace and bound, and also forbids leaving early |
+| Expired holes | It has more cases. Its last one counts holes before a missed event among the expired, as lag counts offsets |
+| A zone that does not exist; `int64` read as `uint64` | The old ones demanded the bugs |
+| The catalog's timer slack | It follows a change for speed, and is as exact |
+| Scripts of fixed bugs | Each has tests in Go, or its script must now pass. Those of `latest` are far smaller than the scripts were |
+| Rendering, retries' reads, the load's report | They assert more |
+| Stored forms, fixtures and signatures | Each old form is still read, and no assertion changed |

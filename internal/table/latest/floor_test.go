@@ -497,7 +497,6 @@ func (w *world) compactWithoutRoom(writeRow func()) {
 	stop()
 
 	stop = w.start(w.Catalog, w.Store, 1)
-	time.Sleep(time.Second)
 	w.writeTo(far, "deleted", nil)
 	w.produce(0)
 	w.removeTombstones()
