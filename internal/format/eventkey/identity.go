@@ -268,8 +268,15 @@ func (r *Identifier) KindOfPlain(key []byte, table func() string) *Kind {
 	if !isObject {
 		return nil
 	}
+	var nulls []member
+	for name, value := range members {
+		if value == nil {
+			nulls = append(nulls, memberOf(name, nullClass))
+		}
+	}
+	nulls = sorted(nulls)
 	dropNulls(members)
-	id := r.kindKeyOf(&r.plain, "", members)
+	id := r.kindKeyOf(&r.plain, string(appendMembers(nil, nulls)), members)
 	if kind := r.kinds[id]; kind != nil {
 		return kind
 	}
@@ -282,8 +289,19 @@ func (r *Identifier) KindOfPlain(key []byte, table func() string) *Kind {
 	kind.Type = name
 	kind.OfTable = true
 	kind.ByBytes = true
-	kind.Schema = nameOf(name, kind.Filled)
+	kind.Schema = nameOf(name, slices.Concat(kind.Filled, nulls))
+	if len(r.filled)+len(nulls) <= maxFilled {
+		kind.Traits = sorted(appendColumns(nulls, members))
+	}
 	return kind
+}
+
+// appendColumns adds one trait for each member of a plain key, which stands for the classes of all that is in it.
+func appendColumns(traits []member, members map[string]any) []member {
+	for name, value := range members {
+		traits = append(traits, memberOf(name, nameOf("", sorted(classes{}.appendFilled(nil, "", value)))))
+	}
+	return traits
 }
 
 // A foreignSchema is one that keys name, and that their table cannot read.

@@ -43,7 +43,7 @@ type Kind struct {
 	OfTable bool `json:"of_table,omitempty"`
 	// ByBytes says that its keys have no Identity, so they equal none of another schema.
 	ByBytes bool `json:"by_bytes,omitempty"`
-	// Traits are what else decides how a key is spelled, such as the name of an enum's number.
+	// Traits are what else decides how a key is spelled, such as the name of an enum's number, or a plain key's columns.
 	Traits []member `json:"traits,omitempty"`
 	// Declared are the members that its schema has, and Filled those that some key has had. Both are sorted.
 	Declared []member `json:"declared,omitempty"`
@@ -77,9 +77,20 @@ func (k *Kind) MayHide(other *Kind) bool {
 		return false
 	}
 	if k.Type == other.Type {
+		if k.differsOnlyInNulls(other) {
+			return false
+		}
 		return k.ByBytes || other.ByBytes || !k.allows(other) || !other.allows(k) || k.contradicts(other)
 	}
 	return k.mayBeRenamed(other)
+}
+
+// differsOnlyInNulls reports whether both are plain keys with the same columns, each of one class wherever it is not null.
+func (k *Kind) differsOnlyInNulls(other *Kind) bool {
+	isNull := func(m member) bool { return uint32(m) == uint32(memberOf("", nullClass)) }
+	agree := func(a, b member) bool { return a == b || isAtSamePath(a, b) && (isNull(a) || isNull(b)) }
+	arePlain := k.Language == plainLanguage && other.Language == plainLanguage
+	return arePlain && len(k.Traits) > 0 && slices.EqualFunc(k.Traits, other.Traits, agree)
 }
 
 // contradicts reports whether a trait of both has changed.
@@ -131,6 +142,7 @@ const (
 	integerClass = "integer"
 	textClass    = "text"
 	booleanClass = "boolean"
+	nullClass    = "null" // only among the Traits of a plain key
 )
 
 func (c classes) members() (members []member) {

@@ -2,6 +2,7 @@ package latest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -322,5 +323,37 @@ func (w *world) compactDeletes() {
 	})
 	if w.hasTombstone() {
 		w.t.Fatal("a tombstone stays")
+	}
+}
+
+func TestANullMemberOfAPlainKeyIsAValueAndNoChangeOfItsTable(t *testing.T) {
+	const null, filled = `{"id":1,"region":null}`, `{"id":2,"region":"eu"}`
+	for name, c := range map[string]struct {
+		keys      []string
+		isInDoubt bool
+	}{
+		"null first":            {keys: []string{null, filled}},
+		"null last":             {keys: []string{filled, null}},
+		"two that may be null":  {keys: []string{null, `{"id":null,"region":"eu"}`}},
+		"an object":             {keys: []string{null, `{"id":2,"region":{"srid":1}}`}},
+		"a further member":      {keys: []string{`{"id":2}`, null, filled}, isInDoubt: true},
+		"a further null member": {keys: []string{`{"id":1}`, null}, isInDoubt: true},
+		"a renamed member":      {keys: []string{null, `{"id":1,"zone":"eu"}`}, isInDoubt: true},
+		"another class":         {keys: []string{null, `{"id":"1","region":"eu"}`}, isInDoubt: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, 1, func(w *world) {
+				w.start(w.Catalog, w.Store, 1<<20)
+				for i, key := range c.keys {
+					w.capture(0, key, "c", "a", i+1)
+					w.produce(0)
+				}
+				if c.isInDoubt {
+					w.expectDoubt("the change")
+				} else {
+					w.expectKeys("the events", slices.Sorted(slices.Values(c.keys))...)
+				}
+			})
+		})
 	}
 }
