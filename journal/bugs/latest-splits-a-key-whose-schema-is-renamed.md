@@ -37,6 +37,8 @@ A captured topic of several partitions remembers tombstones for six minutes. Com
 - After the upgrade, an overtaken row stayed, so a captured topic whose keys have moved is rebuilt. And two tables' Avro keys were in doubt for good, since their kinds were noted before the layout knew that Connect had named them.
 - A plain JSON key with a nullable column failed loads for good, since a null member counted as a missing one. A plain kind now lists its columns among its traits, and two that differ only in which are null are apart.
   A further column still fails loads, now even if it is null, since the key's bytes have changed. A converter that begins to write a default in place of null goes unseen.
+- Binary keys, such as a long and a time, failed loads for good if a few happened to fit two versions of another topic's values. A schema that only other topics' `-value` subjects have had now gives no kind.
+  The topic's own still does, since a key's serializer that is set up as a value's registers there. Each change of the registry costs one more pass over its versions.
 
 **Left.** [A change that is over five minutes late](../../docs/reference/known-issues/wrong-latest-takes-a-very-late-change-for-the-last.md) still wins. Its timestamp could say how far back to look, but a mirrored topic's are all old, and each batch would read the history. Stored tombstones would end it.
 An overtaken event stays away if its successor is lost from the bucket. A key of exactly eight bytes that names a schema of another subject is taken for a long.

@@ -1,6 +1,9 @@
 package schema
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/tarnhq/tarn/internal/format/evolve"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -27,7 +30,30 @@ func (s *Set) ForKeys(name shred.SchemaName) *shred.KeySchema {
 	return &shred.KeySchema{ID: given.ID}
 }
 
-// KeySchemaOf is ForKeys on the current Set.
-func (r *Registry) KeySchemaOf(name shred.SchemaName) *shred.KeySchema {
-	return r.Current().ForKeys(name)
+// KeySchemaOf is ForKeys on the current Set, for the keys of one topic. It returns nil for a schema
+// that only other topics' values have, since a binary key seems to name one of those by chance.
+func (r *Registry) KeySchemaOf(topicName string, name shred.SchemaName) *shred.KeySchema {
+	s := r.Current()
+	schema := s.named(name)
+	if schema == nil || s.onlyOfValues[schema.ID] && !s.Subject(topicName+valueSuffix).hasHad(schema.ID) {
+		return nil
+	}
+	return s.ForKeys(name)
+}
+
+func onlyOfValues(subjects map[string]*Subject) map[ID]bool {
+	only := map[ID]bool{}
+	for name, subject := range subjects {
+		note := func(id ID) {
+			soFar, isNoted := only[id]
+			only[id] = (soFar || !isNoted) && strings.HasSuffix(name, valueSuffix)
+		}
+		for _, v := range slices.Concat(subject.Erased, subject.Versions) {
+			note(v.ID)
+		}
+		for _, id := range subject.Retired {
+			note(id)
+		}
+	}
+	return only
 }

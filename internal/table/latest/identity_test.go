@@ -357,3 +357,44 @@ func TestANullMemberOfAPlainKeyIsAValueAndNoChangeOfItsTable(t *testing.T) {
 		})
 	}
 }
+
+// putKeysThatFit produces two binary keys that happen to be keys of two versions of a subject.
+func (w *world) putKeysThatFit(subject string) {
+	for i, doc := range []string{"a", "b"} {
+		text := `{"type":"record","name":"Click","doc":"` + doc + `","fields":[{"name":"id","type":"long"}]}`
+		schemaID := must(w.schemas.Register(w.t.Context(), subject, schema.Draft{Type: shred.Avro, Text: text})).ID
+		w.put(0, string([]byte{0, 0, 0, 0, byte(schemaID), byte(2 * i)}), i+1)
+	}
+	w.produce(0)
+}
+
+func TestBinaryKeysAreNotTakenForTheValuesOfAnotherTopic(t *testing.T) {
+	play(t, 1, 1, func(w *world) {
+		w.start(w.Catalog, w.Store, 1<<20)
+		w.putKeysThatFit("other-value")
+		w.expectValues("the events", "1", "2")
+	})
+}
+
+func TestKeysThatMayBeOfTwoVersionsInASubjectThatIsNotTheirsFailLoads(t *testing.T) {
+	for _, subject := range []string{"other-key", "x-value"} {
+		t.Run(subject, func(t *testing.T) {
+			play(t, 1, 1, func(w *world) {
+				w.start(w.Catalog, w.Store, 1<<20)
+				must(w.schemas.SetLevel(w.t.Context(), subject, "NONE"))
+				keys := make([]string, 2)
+				for i, idType := range []string{"int", "long"} {
+					text := `{"type":"record","name":"Key","fields":[{"name":"id","type":"` + idType + `"}]}`
+					for _, name := range []string{"other-value", subject} {
+						schemaID := must(w.schemas.Register(w.t.Context(), name, schema.Draft{Type: shred.Avro, Text: text})).ID
+						keys[i] = string([]byte{0, 0, 0, 0, byte(schemaID), 2})
+					}
+				}
+				w.put(0, keys[0], 1)
+				w.writeTo(0, keys[1], nil)
+				w.produce(0)
+				w.expectDoubt("the tombstone")
+			})
+		})
+	}
+}

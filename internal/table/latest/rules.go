@@ -88,8 +88,8 @@ func (v *view) adoptLayout(ctx context.Context) error {
 		v.forget()
 	}
 	v.rules.readers = &readers{version: layout.Version, keySchemas: keySchemas}
-	if v.Schemas != nil {
-		v.rules.readers.findKeySchema = v.Schemas.KeySchemaOf
+	if t := v.Topics.Current().ByID(v.topic); t != nil && v.Schemas != nil {
+		v.rules.readers.findKeySchema = func(name shred.SchemaName) *shred.KeySchema { return v.Schemas.KeySchemaOf(t.Name, name) }
 	}
 	v.rules.readers.idle.New = func() any { return &eventReader{change.NewReader(layout, find), newKeyReader(layout)} }
 	return nil
