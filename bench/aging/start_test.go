@@ -55,7 +55,7 @@ func (w *world) start() []figure {
 			Self:       route.Broker{ID: 1, Host: "broker", Port: 9092},
 			RawCatalog: meteredCatalog{w.catalog, m}, Store: meteredStore{w.store, m}, Engines: objstore.S3Config{Bucket: bucket, Endpoints: []string{"http://store"}},
 			Kafka: newDeafListener(), HTTP: newDeafListener(),
-			MemoryBytes: 1 << 30, GroupRetention: time.Hour, Now: time.Now, Past: time.Now, Logger: slog.New(slog.DiscardHandler),
+			MemoryBytes: 1 << 30, GroupRetention: time.Hour, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
 		})
 		ctx, stop := context.WithCancel(w.t.Context())
 		began, ended := time.Now(), make(chan error, 1)

@@ -5,3 +5,7 @@ import "testing"
 func TestLibrdkafkasBackgroundCommitsNeverGoBack(t *testing.T) {
 	play(t, "clients/librdkafka_retries_an_older_commit.py")
 }
+
+func TestAnOpenTransactionStopsNoRetention(t *testing.T) {
+	play(t, "core/retention_waits_for_the_table.py")
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -92,6 +93,13 @@ func TestALoweredRetentionIsWithinItsBound(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestExpiryIsWithinItsBoundWhileNoCompactorRuns(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		orders := s.create("orders", 1, topic.Config{topic.RetentionMs: "60000"})
+		knownbug.Shows(s.t, s.trickle(3*time.Minute, orders, time.Minute, inStream))
+	})
 }
 
 func TestExpiryIsWithinItsBoundAfterTheCompactorsWereAway(t *testing.T) {

@@ -52,9 +52,8 @@ func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, t *topic
 	}
 
 	if leftStream != nil {
-		raise := func(run index.Run) error { return edit.RaiseStart(ctx, run.Partition, run.End) }
 		for _, band := range root.Bands() {
-			if err := eachExpiredRun(ctx, reader, root, band, leftStream, raise); err != nil {
+			if err := raiseStarts(ctx, reader, edit, root, band, leftStream); err != nil {
 				return nil, err
 			}
 		}
@@ -96,15 +95,15 @@ func olderThan(now time.Time, retention time.Duration, cutoff func(committedMs i
 	return func(n *index.Node) bool { return n.MaxCommit < committedMs && n.MaxCommit < writtenMs() }
 }
 
-// eachExpiredRun visits those of a chain's expired front. That may be months
+// raiseStarts moves the starts past a chain's expired front. That may be months
 // of files which the table keeps, so it takes whole pages where it can.
-func eachExpiredRun(ctx context.Context, reader *index.Reader, root *index.Root, band index.Band, expired func(*index.Node) bool, visit func(index.Run) error) error {
+func raiseStarts(ctx context.Context, reader *index.Reader, edit *index.Edit, root *index.Root, band index.Band, expired func(*index.Node) bool) error {
 	for n, err := range reader.Walk(ctx, root, band, func(page *index.Node) bool { return !expired(page) }) {
 		if err != nil || !expired(n) {
 			return err
 		}
 		for _, run := range n.Runs {
-			if err := visit(run); err != nil {
+			if err := edit.RaiseStart(ctx, run.Partition, run.End); err != nil {
 				return err
 			}
 		}
