@@ -42,5 +42,9 @@ A captured topic of several partitions remembers tombstones for six minutes. Com
 
 **Left.** [A change that is over five minutes late](../../docs/reference/known-issues/wrong-latest-takes-a-very-late-change-for-the-last.md) still wins. Its timestamp could say how far back to look, but a mirrored topic's are all old, and each batch would read the history. Stored tombstones would end it.
 An overtaken event stays away if its successor is lost from the bucket. A key of exactly eight bytes that names a schema of another subject is taken for a long.
+That [keeps deleted rows](../../docs/reference/known-issues/wrong-latest-misses-two-changes-of-keys.md), and so does naming a plain kind after the first table that has its members.
+
+[Some loads fail needlessly](../../docs/reference/known-issues/stops-latest-doubts-keys-that-have-not-changed.md). Two versions in a record's own subject cannot be called apart even if they encode alike: their keys go by bytes that include the id, so a key sent under both would have two rows.
+A JSON Schema's kind needs its declared members, which the layout does not store. Binary keys can still fit the topic's own values, or any subject that is not of values.
 
 **Tests.** `latest/identity_test.go`, and `TestARebuildRevivesNoKeyOfOnePartitionThatAloneCarriesItsSchema`.
