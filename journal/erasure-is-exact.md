@@ -24,4 +24,4 @@ Each event is taken, left, or *unsure*. Unsure events are left, counted in the o
 ## What stays rough
 
 A row with a stray value in a field that the condition reads is counted even if another part of the condition rules it out. Whether it does depends on how the condition treats nulls.
-One such row in another table that a subquery reads [refuses the condition](bugs/an-erasure-trusts-a-subquery.md).
+One such row in any table that a subquery reads [refuses the condition](bugs/an-erasure-trusts-a-subquery.md).

@@ -15,7 +15,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/erasure"
 	"github.com/tarnhq/tarn/internal/table/query"
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -280,13 +279,23 @@ func TestAnErasuresSubqueryOnItsOwnTopicTakesNobodyElsesEvents(t *testing.T) {
 	}
 	s.await("orders", 3)
 
-	selected, err := s.Select(t.Context(), "orders", "buyer IN (SELECT buyer FROM live.orders WHERE phone = 17)")
-	var verdict error
-	switch taken := spellOffsets(selected.Sure); {
-	case err != nil && !strings.Contains(err.Error(), "cannot judge"):
-		t.Fatal(err)
-	case err == nil && taken != "0":
-		verdict = fmt.Errorf("it takes the offsets %s, and only 0 is ana's", taken)
+	check := func(condition, want string) {
+		t.Helper()
+		selected, err := s.Select(t.Context(), "orders", condition)
+		got := spellOffsets(selected.Sure) + " ? " + spellOffsets(selected.Unsure)
+		if err == nil && got != want || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives %q, %v; want %q", condition, got, err, want)
+		}
 	}
-	knownbug.Shows(t, verdict)
+	const refused = "live.orders, in which it cannot judge 1 of the rows exactly, such as "
+	check("buyer IN (SELECT buyer FROM live.orders WHERE phone = 17)", refused+"0:1")
+	check("EXISTS (FROM orders o WHERE o.buyer = orders.buyer AND o.phone = 17)", refused+"0:1")
+	check("buyer IN (WITH o AS (FROM orders) SELECT buyer FROM o WHERE phone = 17)", refused+"0:1")
+	check("buyer IN (SELECT buyer FROM orders WHERE phone = '017')", "1 2 ? ")
+	check("phone = 17", "0 ? 1")
+	check("phone = 17 AND buyer IN (SELECT unnest(['ana', 'bo']))", "0 ? 1")
+
+	harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: []byte("bo, as text")}).FirstErr())
+	s.await("orders", 4)
+	check("buyer NOT IN (SELECT buyer FROM orders WHERE phone = '17')", refused+"0:3")
 }

@@ -55,7 +55,7 @@ type selector struct {
 	fields []field
 	terms  []term
 	casts  casts
-	others []*table // that subqueries read
+	others []*table // that subqueries read, which may include table
 
 	sure, unsure []erasure.Range
 }
@@ -122,8 +122,21 @@ func (e *Engine) newSelector(ctx context.Context, name, condition string) (_ *se
 		return nil, err
 	}
 	s.findTerms(alternatives)
-	s.others = slices.DeleteFunc(tables, func(t *table) bool { return t == s.table })
+	s.others = slices.DeleteFunc(tables, func(t *table) bool { return t == s.table && !s.isReadAgain(condition) })
 	return s, nil
+}
+
+// isReadAgain reports whether a subquery may read the erased table, of which one scan is the statement's own.
+func (s *selector) isReadAgain(condition string) bool {
+	if scans := s.table.scans; len(scans) != 1 || !scans[0].guessed {
+		return len(scans) > 1
+	}
+	for word, rest := nextWord(condition); word != ""; word, rest = nextWord(rest) {
+		if next, _ := nextWord(rest); word == "(" && next != "(" && subquery.MatchString(next) {
+			return true
+		}
+	}
+	return false
 }
 
 // The columns of the statement. Then come one for each term, and two for each field.
