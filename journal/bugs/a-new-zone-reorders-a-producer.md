@@ -11,5 +11,7 @@
 **Cost.** The sequencer cannot tell which zone such a client names. So its batch in flight is also refused, with a retriable error, when another zone first writes the lane or changes its writer. Other clients pay one checksum of a byte for each batch without sequence numbers.
 
 **What is left.** A client of zone `eu` that names `eu-1a` is not guarded when `eu-1a` gets its first broker. Nor is a batch that the network holds until after its successor is stored, if its broker has still not heard of the zone.
+Independent testing of the stream also found the reverse, in four runs of four. Each process remembers for itself which zones it has seen (`Table.everZones`). So once a zone has no broker and no seat, an older broker keeps its clients in that zone's audience, and a newer one does not.
+`TestAProducerKeepsItsOrderWhileItsZoneHasNoBroker` shows it, and is expected to fail.
 
 **Tests.** `TestAProducerKeepsItsOrderWhenItsZoneGetsItsFirstBroker`, `TestABatchForAZoneWithoutBrokersIsRefusedOnceAZoneMayHaveOvertakenIt` and `TestEachZoneIsAnAudience`.

@@ -21,4 +21,9 @@ So that case stays a known issue, and has no proof that it must.
 **Cost.** After a loss, a transaction is aborted even if its request was only in flight, up to once for each of the producer's connections, and the error's name misleads. If that request was a commit which took effect, the commit raises, and so does the abort.
 A dropped EndTxn still hangs, since nothing holds its result any more. Each of this client's look-ups costs a probe.
 
+Independent testing then measured a rolling restart by SIGTERM, with three brokers and ten producers. In each of seven runs 9 to 13 commits raised, though the client had dropped only two requests in each of the three runs that counted them.
+And one to four producers hung in `commit_transaction()`, for all of 165 s in the three runs that waited. The four that were traced had dropped nothing: the client failed its queued AddPartitionsToTxn at the refusal, and never got to its EndTxn.
+Without the fix there were no such aborts, and stalled producers came back within 135 s. But in two runs of four a commit returned without its events, which is worse, so the fix stays.
+Closing the connection after the refusal, or refusing only if no broker has answered `NOT_COORDINATOR`, has not been tried against this. `TestARollingRestartAbortsNoTransactionOfKafkaPython` shows it, and is expected to fail.
+
 **Test.** `TestAClientThatDropsRequestsIsToldToAbortAfterItsCoordinatorIsLost` plays its requests. With the stock client, the script's `--kill` passed in five runs of five since: all producers went on, and no confirmed commit was missing.

@@ -18,7 +18,7 @@ It stopped at a partition's first undecided event, and [age still counted from t
 - A restore from a file takes a start that no table file explains for a DeleteRecords, and a broker's start lies in the unfolded tail. After 80 s without a compactor, salvage withheld all 39 acknowledged events of a topic
   with a retention of 30 s. Over 20 had not expired, and the table was to keep them all. Without the change all 39 were salvaged.
 - A restore from a file brings back the file's retention, and a change cannot be repeated while the cluster is read-only. Brokers applied the old one within seconds of `--accept`, and ten of ten events went for good.
-  Without the change, the operator can keep the compactors stopped until the retention is right.
+  Without the change, the operator can keep the compactors stopped until the retention is right. [Compactors that run have the same race](a-restore-applies-an-old-retention.md).
 
 **What would make it safe.** The stored starts must tell expiry from deletion, so that salvage withholds only what was deleted. And nothing may expire after a restore that lost settings, until the operator has had the chance to repeat them:
 a retention could be raised while the cluster is read-only, or expiry could wait for `--release-segments`. Neither has been tried.

@@ -13,3 +13,7 @@ func TestKafkaPythonCommitsItsEventsAfterItIsCutOffFromItsCoordinator(t *testing
 func TestQuickCommitsOutliveTheCatalogAndTheirCoordinator(t *testing.T) {
 	play(t, "record/quick_commits_are_lost.py")
 }
+
+func TestARaisedRetentionCanBeRepeatedAfterARestoreFromAFile(t *testing.T) {
+	play(t, "recovery/restore_applies_the_old_retention.py")
+}

@@ -65,3 +65,7 @@ func TestARestartOnALateStoreStopsNoOtherZone(t *testing.T) {
 func TestTransactionsGoOnBesideAStoreThatIsFiveSecondsLate(t *testing.T) {
 	play(t, "core/late_store_starves_staged_offsets.py")
 }
+
+func TestARollingRestartAbortsNoTransactionOfKafkaPython(t *testing.T) {
+	play(t, "recovery/kafka_python_aborts_in_a_rolling_restart.py")
+}

@@ -9,3 +9,7 @@ func TestLibrdkafkasBackgroundCommitsNeverGoBack(t *testing.T) {
 func TestAnOpenTransactionStopsNoRetention(t *testing.T) {
 	play(t, "core/retention_waits_for_the_table.py")
 }
+
+func TestAProducerKeepsItsOrderWhileItsZoneHasNoBroker(t *testing.T) {
+	play(t, "core/zone_without_brokers_reorders.py")
+}
