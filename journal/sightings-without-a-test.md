@@ -23,6 +23,7 @@ The README repeats this list, worst first. Those with no link are told below.
 - `latest` misses deletes in Avro without a schema id under `table.columns=none`, and may lag an erasure until it is `hidden`
 - If a JSON Schema declares both `t` and `T`, a query of `T` gives the values of `t`
 - A time that was first inferred as a string stays text under a later schema, and `infinity` in nanoseconds shows as 2262
+- `latest` keeps an old row if a converter begins to write a default in place of a key's null ([note](bugs/latest-splits-a-key-whose-schema-is-renamed.md))
 - `latest` differs from Postgres after a column is renamed, given a default, or dropped and added again, and for some toasted arrays ([schemas](carried-schemas.md))
 - Switching `latest` on shows a deleted key, if its tombstone has already left another partition ([floor](latest-floor.md))
 - A schema id from another registry that matches one of the topic's gives wrong columns, with no error ([values](values-without-a-frame.md))
